@@ -12,7 +12,7 @@ import signal
 import time
 
 from rig.case import CONTROL, finish, say, until
-from rig.client import DURABLE, FAST, Client, Err
+from rig.client import DURABLE, FAST, Client, Err, answered
 from rig.cluster import Cluster, start
 from rig.slots import tags
 
@@ -26,6 +26,7 @@ for name, setup in [("overflow", ("SET", bob, 2**63 - 1)), ("a hash", ("HSET", b
     is_credited, left = isinstance(reply, list) and not isinstance(reply[1], Err), int(client("GET", ann))
     say(f"{name}: the chain gave {reply}, and the payer has {left}")
     if left != (70 if is_credited else 100):
+        answered(reply)
         broken.append(name)
 
 worker = next(it["pid"] for it in cluster.status()["processes"] if it["role"] == "worker" and 1 in it["shards"])

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
-from rig.case import CONTROL, finish, in_background, need, say
+from rig.case import CONTROL, finish_timed, forbid, in_background, need, say
 from rig.client import DURABLE, FAST, Client, Err
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -53,4 +53,8 @@ for thread in [in_background(partial(repeat, act)) for act in [trade] * 48 + [sp
 counts, gold = Counter(outcomes), sum(int(Client(DURABLE)("GET", purse)) for purse in purses)
 say(counts)
 need(counts["whole"] and counts["spoilt"], "too little ran")
-finish(gold != 300 or counts.keys() - {"whole", "spoilt", "INSUFFICIENT", "WRONGTYPE"}, f"{gold} gold of 300, after {dict(counts)}")
+timeouts = {"TRYAGAIN", "INDOUBT", "CLUSTERDOWN"}
+forbid(
+    gold != 300 or counts.keys() - timeouts - {"whole", "spoilt", "INSUFFICIENT", "WRONGTYPE"}, f"{gold} gold of 300, after {dict(counts)}"
+)
+finish_timed(counts.keys() & timeouts, f"{gold} gold of 300, after {dict(counts)}")

@@ -10,7 +10,7 @@ gets `OOM`, and nothing is paid back. That happens every time that it is tried. 
 import time
 
 from rig.case import CONTROL, finish, need, no_scene, say
-from rig.client import DURABLE, Client, Err
+from rig.client import DURABLE, Client, Err, answered
 from rig.cluster import Cluster, start
 from rig.slots import tags
 
@@ -31,5 +31,6 @@ for step, short_by in [(("APPEND", log, "m" * 30000), 300), (("EXPIRE", log, 100
     paid = 1000 - int(client("GET", gold))
     say(f"{step[0]}: the last reply was {str(replies[-1])[:90]}")
     if paid != 30 * whole:
+        answered(replies)
         broken.append(f"{paid} gold was taken for {whole} {step[0]}s")
 finish(bool(broken), "; ".join(broken) or "every chain was whole or absent")

@@ -10,7 +10,7 @@ With --control the database is given as `--database 5`.
 """
 
 from rig.case import CONTROL, finish, need, say
-from rig.client import DURABLE, address
+from rig.client import DURABLE, address, answered
 from rig.cluster import Fleet
 from rig.processes import tool
 from rig.servers import redis_server
@@ -26,5 +26,5 @@ status, output = tool(
     "import", "redis://127.0.0.1:7000", "--overwrite", *(["--to", url, "--database", 5] if CONTROL else ["--to", url + "/5"])
 )
 say(output.splitlines()[0])
-left = client("EXISTS", *[f"gold:{n}" for n in range(100)])
+left = answered(client("EXISTS", *[f"gold:{n}" for n in range(100)]))
 finish(left != 100, f"an import into database 5 exits with {status}, and leaves {left} of database 0's 100 keys")

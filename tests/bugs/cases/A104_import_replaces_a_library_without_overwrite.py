@@ -10,6 +10,7 @@ With --control the two libraries have different names.
 """
 
 from rig.case import CONTROL, finish, need, say
+from rig.client import answered
 from rig.cluster import Fleet
 from rig.servers import redis_server
 
@@ -27,5 +28,5 @@ need(client("FCALL", "trade", 1, "gold") == b"trade ran", "the cluster's own fun
 redis_server(7000).many([["SET", "room", 1], ["FUNCTION", "LOAD", code("chatlib" if CONTROL else "mylib", "chat")]])
 status, output = fleet.run("import", "redis://127.0.0.1:7000", "--database", 1)
 say(output.splitlines()[0])
-reply = client("FCALL", "trade", 1, "gold")
+reply = answered(client("FCALL", "trade", 1, "gold"))
 finish(reply != b"trade ran", f"import without --overwrite exits with {status}, and the cluster's own function then gives {reply!r}")

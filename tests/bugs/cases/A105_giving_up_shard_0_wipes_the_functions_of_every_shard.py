@@ -13,6 +13,7 @@ import threading
 import time
 
 from rig.case import CONTROL, finish, need, say, until
+from rig.client import answered
 from rig.cluster import Fleet
 from rig.loads import library
 from rig.slots import key_on
@@ -41,5 +42,5 @@ if CONTROL:
     server.start()
 server.join()
 need(fleet.healthy(), "the shard did not come back")
-replies = fleet.client().many([["FCALL", "trade", 1, key] for key in keys[1:]])
+replies = answered(fleet.client().many([["FCALL", "trade", 1, key] for key in keys[1:]]))
 finish(replies != [b"trade ran"] * len(replies), f"on the sound shards, the function that was committed before the loss gives {replies}")

@@ -10,7 +10,7 @@ With --control the shard is not lost first, so it keeps the scripts that it has.
 """
 
 from rig.case import CONTROL, TMP, finish, need
-from rig.client import PORT
+from rig.client import PORT, answered
 from rig.cluster import Fleet
 from rig.slots import key_on
 
@@ -22,7 +22,7 @@ sha = client("SCRIPT", "LOAD", "return 7")
 
 
 def run_everywhere(fleet):
-    return [str(it).split()[0] for it in fleet.client().many([["EVALSHA", sha, 1, key] for key in keys])]
+    return [str(it).split()[0] for it in answered(fleet.client().many([["EVALSHA", sha, 1, key] for key in keys]))]
 
 
 need(client.many([["SET", key, "x" * 3_000_000] for key in keys]) == ["OK"] * SHARDS, "the writes failed")

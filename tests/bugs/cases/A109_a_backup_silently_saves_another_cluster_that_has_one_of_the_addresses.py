@@ -9,7 +9,7 @@ With `--control` the machine is stopped, and not reused.
 import time
 
 from rig.case import CONTROL, TMP, finish, need, until
-from rig.client import address
+from rig.client import address, answered
 from rig.cluster import Fleet
 from rig.servers import Etcd
 
@@ -31,5 +31,5 @@ need(old.client(1)("DBSIZE") == 100, "the old cluster does not serve")
 code, words = old.run("backup", f"{TMP}/backup")
 need(code == 0, f"the backup was refused: {words}")
 need(new.run("restore", f"{TMP}/backup")[0] == 0, "the restore failed")
-keys = new.client()("DBSIZE")
+keys = answered(new.client()("DBSIZE"))
 finish(keys != 100, f"the backup of a cluster with 100 keys succeeded, and holds {keys}")

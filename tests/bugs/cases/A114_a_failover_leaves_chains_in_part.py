@@ -14,7 +14,7 @@ import signal
 import sys
 import time
 
-from rig.case import CONTROL, finish, in_background, need, say, too_slow
+from rig.case import CONTROL, finish, in_background, need, no_scene, say
 from rig.client import DURABLE, FAST, Client, address, is_refused
 from rig.cluster import start_fleet
 from rig.slots import tags
@@ -59,7 +59,7 @@ for node in itertools.cycle([1, 2, 3]):
             code, said = fleet.run("drain", node, *flags)
             need(code == 0, said)
     if not fleet.healthy():
-        too_slow("the cluster did not become healthy")
+        no_scene("the cluster did not become healthy")
     say(f"node {node} is done")
 stopped.append(True)
 for thread in threads:

@@ -10,7 +10,7 @@ import os
 import sys
 import time
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, forbid, need, say, until
 from rig.client import fast
 from rig.cluster import Cluster
 from rig.loads import load_keys
@@ -45,4 +45,5 @@ flip(snapshot(), 100_000)
 cluster.start(wait=5)
 is_lost = until(lambda: any("No copy has it" in it for it in cluster.shard_problems()), 3)
 need(is_lost or cluster.healthy(), "the shard neither serves nor is lost")
-finish(is_lost, f"after one more rotten bit, status says 'No copy has it': {is_lost}")
+forbid(is_lost and is_replaced, "the file was written again, and one more rotten bit still lost the shard")
+finish_timed(is_lost, f"after one more rotten bit, status says 'No copy has it': {is_lost}")

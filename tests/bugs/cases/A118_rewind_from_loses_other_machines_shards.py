@@ -10,8 +10,8 @@ In the control the command can see every disk, and refuses. `accept lost-commits
 import os
 import time
 
-from rig.case import CONTROL, TMP, finish, need, say, until
-from rig.client import durable, settled
+from rig.case import CONTROL, TMP, finish_timed, need, say, until
+from rig.client import count_kept, durable, settled
 from rig.cluster import Fleet, settle
 from rig.disks import copy, put_back
 from rig.servers import Etcd
@@ -34,7 +34,7 @@ def stop() -> None:
 
 def kept() -> int:
     try:
-        return durable(0).many([("GET", key) for key in keys]).count(b"in both")
+        return count_kept(durable(0).many([("GET", key) for key in keys]), b"in both")
     except OSError:
         return 0
 
@@ -80,4 +80,6 @@ until(lambda: "accept lost-commits" in fleet.run("status")[1] or fleet.status()[
 say(fleet.run("accept", "lost-commits", "--yes")[1][-100:])
 until(lambda: kept() == len(keys), 12)
 count = kept()
-finish(count < len(keys), f"rewind exits with {status}. With the store put back, {count} of {len(keys)} keys of both histories can be read")
+finish_timed(
+    count < len(keys), f"rewind exits with {status}. With the store put back, {count} of {len(keys)} keys of both histories can be read"
+)

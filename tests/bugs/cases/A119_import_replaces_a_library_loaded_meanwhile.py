@@ -6,6 +6,7 @@ In the control the client replaces the library before the import, which is then 
 """
 
 from rig.case import BIN, CONTROL, TMP, finish, need, until
+from rig.client import answered
 from rig.cluster import start_fleet
 from rig.processes import spawn
 from rig.servers import redis_server
@@ -26,5 +27,5 @@ if not CONTROL:
     need(until(lambda: target("DBSIZE") > 0, 30, 0.01), "the import copied nothing")
     need(target("FUNCTION", "LOAD", "REPLACE", library("new")) == b"shop", "the target took no library")
     need(target("DBSIZE") < 50000, "the first pass had ended")
-status, price = run.wait(120), target("FCALL", "price", 1, "k1")
+status, price = run.wait(120), answered(target("FCALL", "price", 1, "k1"))
 finish(price != b"new", f"import exits with {status}, and the function that was confirmed to say 'new' says {price!r}")

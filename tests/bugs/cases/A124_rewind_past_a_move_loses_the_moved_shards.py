@@ -10,8 +10,8 @@ In the control a client writes after the drain. The rewind is then refused, and 
 import os
 import time
 
-from rig.case import CONTROL, TMP, finish, need, say, until
-from rig.client import durable
+from rig.case import CONTROL, TMP, finish_timed, forbid, need, say, until
+from rig.client import count_kept, durable
 from rig.cluster import Fleet, settle
 from rig.disks import copy, holds, put_back
 from rig.slots import keys_by_shard
@@ -29,7 +29,7 @@ def write() -> None:
 
 def kept() -> int:
     try:
-        return sum(got == value for got, value in zip(durable(0).many([("GET", key) for key in keys]), values))
+        return sum(count_kept([got], value) for got, value in zip(durable(0).many([("GET", key) for key in keys]), values))
     except OSError:
         return 0
 
@@ -60,4 +60,7 @@ fleet.stop()
 put_back(f"{TMP}/new", STORE)
 fleet.start().healthy(15)
 count, on_disk = kept(), sum(holds(fleet.dir, value) for value in values)
-finish(count < len(keys), f"with the newer store put back, {count} of {len(keys)} confirmed keys can be read, and {on_disk} are on a disk")
+forbid(count < len(keys) and on_disk < len(keys), f"only {on_disk} of {len(keys)} confirmed keys are on a disk")
+finish_timed(
+    count < len(keys), f"with the newer store put back, {count} of {len(keys)} confirmed keys can be read, and {on_disk} are on a disk"
+)

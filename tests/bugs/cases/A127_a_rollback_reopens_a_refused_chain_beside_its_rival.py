@@ -13,7 +13,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, need, say, too_slow
+from rig.case import CONTROL, finish, need, no_scene, say
 from rig.client import DURABLE, FAST, Client
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -71,7 +71,7 @@ say("Ann is told", replies[0])
 say("Bob is told", replies[1])
 need(cluster.healthy(), "the cluster did not recover")
 if int(admin("GET", gold[OTHER])) == last:
-    too_slow("the spending was committed before the pause")
+    no_scene("the spending was committed before the pause")
 earned = int(admin("GET", gold[SELLER])) - 100
 swords = sum(admin("EXISTS", places[MARKET] + name) for name in ("ann", "bob"))
 finish(earned != 60 * swords, f"the seller got {earned} gold for {swords} sword at 60")

@@ -12,7 +12,7 @@ import itertools
 import random
 import time
 
-from rig.case import CONTROL, TMP, finish, in_background, need, say, too_slow
+from rig.case import CONTROL, TMP, finish, in_background, need, no_scene, say
 from rig.client import DURABLE, Client, is_refused
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -43,7 +43,7 @@ stopped.append(True)
 for thread in threads:
     thread.join()
 if any(is_refused(reply) or any(map(is_refused, reply)) for reply in replies):
-    too_slow("a chain failed in the first cluster")
+    no_scene("a chain failed in the first cluster")
 cluster.stop()
 time.sleep(0 if CONTROL else LIFE_S)
 

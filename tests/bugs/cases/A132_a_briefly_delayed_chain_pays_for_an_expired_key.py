@@ -12,7 +12,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, need, say, too_slow
+from rig.case import CONTROL, finish, need, no_scene, say
 from rig.client import DURABLE, FAST, Client
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -41,5 +41,5 @@ say("Ann is told", [ann.read() for _ in range(7)][-1])
 
 earned, swords = int(ann("GET", gold[SELLER])) - 100, ann("EXISTS", owned)
 if seen != [b"70", b"100"]:
-    too_slow("the pauses did not fall where they should")
+    no_scene("the pauses did not fall where they should")
 finish(earned != 60 * swords, f"the seller got {earned} gold for {swords} swords, though only a debit had run when the offer expired")

@@ -12,7 +12,7 @@ import time
 from contextlib import suppress
 from functools import partial
 
-from rig.case import CONTROL, finish, in_background, need, say, too_slow
+from rig.case import CONTROL, finish, in_background, need, no_scene, say
 from rig.client import call, fast, is_refused
 from rig.cluster import start_fleet
 from rig.slots import tags
@@ -37,7 +37,7 @@ fleet.lose(2)
 is_over, scorer = True, fast(1)
 time.sleep(2)
 if not any(int(call(0, "GET", f"{home}games{number}")) % 25 for number in range(40)):
-    too_slow("no chain was caught part way")
+    no_scene("no chain was caught part way")
 with suppress(TimeoutError):  # They may have to wait for the chains.
     for first in range(0, 100_000 if CONTROL else 3_000_000, 5000):
         scorer("ZADD", board, *(word for number in range(first, first + 5000) for word in (number, f"player{number}")))

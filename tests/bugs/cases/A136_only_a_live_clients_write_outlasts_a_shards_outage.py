@@ -10,7 +10,7 @@ import sys
 import time
 from contextlib import suppress
 
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish_timed, forbid, need
 from rig.client import DURABLE, durable, fast, is_refused, settled
 from rig.cluster import start_fleet
 from rig.network import nft
@@ -52,7 +52,8 @@ time.sleep(2)
 members = settled(0, "SMEMBERS", key)
 need(isinstance(members, list), f"the set cannot be read: {members}")
 ran = {member.decode() for member in members}
-finish(
+forbid(not CONTROL and ran - {"live"}, f"the writes of these clients ran: {ran}")
+finish_timed(
     reply != 1 or ran != (set(clients) if CONTROL else {"live"}),
     f"ran: {ran}; the live client got {reply}; the backlog was kept: {is_kept}",
 )

@@ -12,7 +12,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, need, too_slow, until
+from rig.case import CONTROL, finish, need, no_scene, until
 from rig.client import DURABLE, FAST, Client, is_refused
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -36,7 +36,7 @@ time.sleep(0.5)
 os.kill(workers[GUILD], signal.SIGSTOP)
 os.kill(workers[SELLER], signal.SIGCONT)
 if not until(lambda: other.many([("GET", gold[ANN]), ("GET", gold[SELLER])]) == [b"70", b"100"], 1):
-    too_slow("the pauses did not fall where they should")
+    no_scene("the pauses did not fall where they should")
 other.send(("RPOP" if CONTROL else "LPOP", tickets))
 time.sleep(1)
 os.kill(workers[GUILD], signal.SIGCONT)

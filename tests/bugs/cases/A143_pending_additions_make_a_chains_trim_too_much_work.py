@@ -12,7 +12,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, need, too_slow, until
+from rig.case import CONTROL, finish, need, no_scene, until
 from rig.client import DURABLE, FAST, Client, Command, is_refused
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -42,7 +42,7 @@ def stall(chains: list[tuple[int, list[Command]]], at: int, seconds: float) -> l
     os.kill(workers[at], signal.SIGSTOP)
     os.kill(workers[SELLER], signal.SIGCONT)
     if not until(lambda: spent() == before + len(chains), 3) and at != BANK:  # The trim may have to wait for the others.
-        too_slow(f"only {spent() - before} chains began")
+        no_scene(f"only {spent() - before} chains began")
     return clients
 
 

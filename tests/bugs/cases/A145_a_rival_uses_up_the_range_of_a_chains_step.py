@@ -12,7 +12,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, need, too_slow, until
+from rig.case import CONTROL, finish, need, no_scene, until
 from rig.client import DURABLE, FAST, Client, Command, is_refused
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -35,7 +35,7 @@ def fails_beside(step: Command, write: Command) -> object:
     os.kill(workers[BANK], signal.SIGSTOP)
     os.kill(workers[SELLER], signal.SIGCONT)
     if not until(lambda: watcher("GET", gold[ANN]) != before, 5, 0.02):
-        too_slow("the chain did not begin")
+        no_scene("the chain did not begin")
     rival.send(write)
     time.sleep(0.5)
     os.kill(workers[BANK], signal.SIGCONT)

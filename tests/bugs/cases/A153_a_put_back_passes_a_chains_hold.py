@@ -13,7 +13,7 @@ import signal
 import socket
 import time
 
-from rig.case import CONTROL, finish, need, too_slow, until
+from rig.case import CONTROL, finish, need, no_scene, until
 from rig.client import DURABLE, FAST, Client, is_refused
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -40,7 +40,7 @@ time.sleep(0.5)
 os.kill(workers[BANK], signal.SIGSTOP)
 os.kill(workers[SELLER], signal.SIGCONT)
 if not until(lambda: watcher("GET", gold[ANN]) == b"999", 5, 0.02):
-    too_slow("the chain did not begin")
+    no_scene("the chain did not begin")
 
 consumer.socket.shutdown(socket.SHUT_RDWR)
 consumer.file.close()

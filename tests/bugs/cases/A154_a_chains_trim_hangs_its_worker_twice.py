@@ -9,7 +9,7 @@ It takes gigabytes to outlast the watchdog. This board is smaller, so the case r
 With --control they have worse scores, so they are the ones to go.
 """
 
-from rig.case import CONTROL, finish, need, too_slow, until
+from rig.case import CONTROL, finish, need, no_scene, until
 from rig.client import DURABLE, FAST, Client, is_refused
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -28,7 +28,7 @@ copies = [("SUNIONSTORE", place + "copy", place + "set") for place in others]
 ann.many([("MULTI", "CHAIN"), ("DEBIT", gold, 1), *copies, ("ZREMRANGEBYRANK", board, 0, -COUNT - 1)])
 ann.send(("EXEC",))
 if not until(lambda: rival("GET", gold) == b"999", 20, 0.005):
-    too_slow("the chain did not begin")
+    no_scene("the chain did not begin")
 rival.many([("ZADD", board, -1 if CONTROL else 1000, member) for member in range(COUNT)])
 reply = ann.read()
 finish(

@@ -9,7 +9,7 @@ and all nodes are started from the snapshots by mistake. In the control nothing 
 import signal
 import time
 
-from rig.case import CONTROL, TMP, finish, need, say, too_slow, until
+from rig.case import CONTROL, TMP, finish, need, no_scene, say, until
 from rig.client import call, settled
 from rig.cluster import start_fleet
 from rig.disks import copy, put_back
@@ -36,7 +36,7 @@ sent_at = time.time()
 need(settled(0, "SET", busy, "confirmed-on-the-newest") == "OK", "a write failed")
 signal_all(pids, signal.SIGSTOP)
 if time.time() - sent_at > 0.4:
-    too_slow("the store may have learnt that the commit was announced")
+    no_scene("the store may have learnt that the commit was announced")
 fleet.kill()
 for node in range(3):
     copy(fleet.data_dir(node), f"{TMP}/newest-{node}")

@@ -10,7 +10,7 @@ import signal
 import sys
 import time
 
-from rig.case import BIN, CONTROL, TMP, finish, need, say, too_slow, until
+from rig.case import BIN, CONTROL, TMP, finish, need, no_scene, say, until
 from rig.client import settled
 from rig.cluster import Fleet
 from rig.disks import copy, put_back
@@ -57,11 +57,11 @@ say(fleet.complaints())
 fleet.kill(0, 1)
 time.sleep(2)
 if not until(lambda: "says: node 2 has the record of another history" in str(fleet.complaints()), 60):
-    too_slow("status does not name node 2 alone")
+    no_scene("status does not name node 2 alone")
 command = spawn([BIN, "accept", "lost-commits", "--yes", "--config", fleet.config])
 need(until(lambda: fleet.log("an operator has given up"), 60), "the order was not carried out")
 if "nodes [2]" not in fleet.log("an operator has given up")[0]:
-    too_slow("the sides changed before the command began")
+    no_scene("the sides changed before the command began")
 time.sleep(1)
 if not CONTROL and "--cut" in sys.argv:
     silence(2)

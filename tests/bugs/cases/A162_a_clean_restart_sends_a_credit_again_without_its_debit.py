@@ -8,7 +8,7 @@ With --control each trade has about 100 bytes.
 import subprocess
 import time
 
-from rig.case import CONTROL, finish, need, too_slow, until
+from rig.case import CONTROL, finish_timed, forbid, need, until
 from rig.client import DURABLE, PORT, Client
 from rig.cluster import start, start_up
 from rig.processes import spawn
@@ -30,6 +30,5 @@ start(cluster)
 time.sleep(3)
 has_timed_out = b"late" in app.communicate(timeout=30)[0]
 credits, debits = (set(map(int, Client(DURABLE)("HKEYS", key))) for key in ("credits", "debits"))
-if credits - debits and has_timed_out:
-    too_slow("a trade timed out, which halts the session whether or not it stops")
-finish(credits - debits, f"{len(debits)} debits and {len(credits)} credits are committed; with no debit: {sorted(credits - debits)}")
+forbid(credits - debits and not has_timed_out, f"these credits are committed with no debit: {sorted(credits - debits)}")
+finish_timed(credits - debits, f"{len(debits)} debits and {len(credits)} credits are committed; with no debit: {sorted(credits - debits)}")

@@ -5,7 +5,7 @@ Trigger: the client sends a pipeline of debits that takes over 5 s, and a credit
 With --control the credit is the pipeline's last command.
 """
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, forbid, need, until
 from rig.client import DURABLE, FAST, PORT, Client
 from rig.cluster import start_up
 from rig.processes import spawn
@@ -29,6 +29,5 @@ need(until(lambda: Client(FAST)("EXISTS", payers[0]) == 1, 60, 0.02), "the pipel
 restart = Restart(cluster)
 app.wait(90)
 debited, credited = -sum(int(Client(DURABLE)("GET", key) or 0) for key in payers), int(Client(DURABLE)("GET", "credit") or 0)
-if credited > debited:
-    restart.need_unhurried()
-finish(credited > debited, f"{debited} of {DEBITS} debits are committed, and a credit of {credited}")
+forbid(credited > debited and not restart.ran_out_of_time, f"a credit of {credited} is committed, and {debited} debits")
+finish_timed(credited > debited, f"{debited} of {DEBITS} debits are committed, and a credit of {credited}")

@@ -9,7 +9,7 @@ import signal
 import subprocess
 import time
 
-from rig.case import CONTROL, finish, need, too_slow, until
+from rig.case import CONTROL, finish, need, no_scene, until
 from rig.client import DURABLE, PORT, Client
 from rig.cluster import start, start_up
 from rig.processes import signal_all, spawn
@@ -38,6 +38,6 @@ time.sleep(5 if CONTROL else 3)
 cluster.kill()
 start(cluster)
 if "late" in app.communicate(timeout=60)[0]:
-    too_slow("the debit had its reply before the credit was sent")
+    no_scene("the debit had its reply before the credit was sent")
 debit, credit = (Client(DURABLE)("EXISTS", key) for key in ("debit", "credit"))
 finish((debit, credit) == (0, 1), f"{debit} debit and {credit} credit are committed")

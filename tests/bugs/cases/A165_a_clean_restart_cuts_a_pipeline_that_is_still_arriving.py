@@ -5,7 +5,7 @@ Trigger: over a link of 2 Mbit, the client sends a pipeline of debits and a cred
 With --control the link has no limit.
 """
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, forbid, need, until
 from rig.client import DURABLE, FAST, PORT, Client
 from rig.cluster import start_up
 from rig.processes import sh, spawn
@@ -32,6 +32,5 @@ need(until(lambda: Client(FAST)("EXISTS", "payer") == 1, 60, 0.02), "the pipelin
 restart = Restart(cluster)
 app.wait(90)
 debited, credited = -int(Client(DURABLE)("GET", "payer")), int(Client(DURABLE)("GET", "credit") or 0)
-if credited > debited:
-    restart.need_unhurried()
-finish(credited > debited, f"{debited} of {DEBITS} debits are committed, and a credit of {credited}")
+forbid(credited > debited and not restart.ran_out_of_time, f"a credit of {credited} is committed, and {debited} debits")
+finish_timed(credited > debited, f"{debited} of {DEBITS} debits are committed, and a credit of {credited}")

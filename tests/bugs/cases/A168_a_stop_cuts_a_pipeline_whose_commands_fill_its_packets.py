@@ -6,7 +6,7 @@ Trigger: over a link of 2 Mbit, the client sends a pipeline of debits and a cred
 Each debit has 181 bytes, so eight fill a packet. With --control each has 182.
 """
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import DURABLE, FAST, PORT, Client
 from rig.cluster import start_up
 from rig.processes import sh, spawn
@@ -29,9 +29,7 @@ sh("tc class add dev lo parent 1: classid 1:1 htb rate 2mbit")
 sh(f"tc filter add dev lo parent 1: protocol ip u32 match ip dport {PORT} 0xffff flowid 1:1")
 app = spawn(["node", "-e", APP, PORT, DEBITS, KEY])
 need(until(lambda: Client(FAST)("EXISTS", KEY) == 1, 60, 0.02), "the pipeline did not begin")
-restart = Restart(cluster)
+Restart(cluster)
 app.wait(90)
 debited, credited = -int(Client(DURABLE)("GET", KEY)), int(Client(DURABLE)("GET", "credit") or 0)
-if credited > debited:
-    restart.need_unhurried()
-finish(credited > debited, f"{debited} of {DEBITS} debits are committed, and a credit of {credited}")
+finish_timed(credited > debited, f"{debited} of {DEBITS} debits are committed, and a credit of {credited}")

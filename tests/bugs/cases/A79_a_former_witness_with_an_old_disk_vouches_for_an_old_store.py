@@ -11,7 +11,7 @@ With --damaged, machine 1 keeps its disk, but the files `record.*` on it are dam
 import glob
 import time
 
-from rig.case import CONTROL, no_scene, sys
+from rig.case import CONTROL, finish, no_scene, sys
 from rig.machines import Blackout
 
 scene = Blackout(4, zones="aabc", copies=2).start()
@@ -43,4 +43,4 @@ scene.put_back(0)
 scene.start(1, 2, 3)
 time.sleep(1)
 scene.start(0)
-scene.judge()
+finish(*scene.lost_writes())

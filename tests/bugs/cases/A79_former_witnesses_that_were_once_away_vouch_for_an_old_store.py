@@ -12,7 +12,7 @@ import shutil
 import signal
 import time
 
-from rig.case import CONTROL, say
+from rig.case import CONTROL, finish, say
 from rig.machines import Blackout
 from rig.processes import signal_all
 
@@ -44,4 +44,4 @@ scene.put_back(0)
 scene.start(0, replaced, *away)
 time.sleep(3)
 scene.start(*set(scene.nodes) - set(scene.running))
-scene.judge()
+finish(*scene.lost_writes())

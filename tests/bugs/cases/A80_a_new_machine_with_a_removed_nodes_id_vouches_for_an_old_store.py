@@ -13,7 +13,7 @@ five seconds after the others. With --control the new machine has a new id.
 import shutil
 import time
 
-from rig.case import CONTROL, need, sys
+from rig.case import CONTROL, finish, need, sys
 from rig.client import address
 from rig.machines import Blackout
 
@@ -50,4 +50,4 @@ else:
     scene.start(NEW, 2, 3)
     time.sleep(1)
     scene.start(0)
-scene.judge()
+finish(*scene.lost_writes())

@@ -55,4 +55,4 @@ else:
     scene.start(0)
     time.sleep(4)
     scene.start(2, 3)
-scene.judge()
+finish(*scene.lost_writes())

@@ -49,4 +49,4 @@ if ARE_THREE and until(lambda: b"old" in scene.read(), 40):
         f"the durable port gave the snapshot's values, after the coordinator had refused to lead "
         f"{len(scene.log('coordinator: error: node'))} times",
     )
-scene.judge()
+finish(*scene.lost_writes())

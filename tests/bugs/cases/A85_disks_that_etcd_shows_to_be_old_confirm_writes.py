@@ -11,8 +11,8 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, TMP, finish, need, say, until
-from rig.client import call, settled
+from rig.case import CONTROL, TMP, finish_timed, forbid, need, say, until
+from rig.client import call, is_other, is_refused, settled
 from rig.cluster import Fleet
 from rig.disks import copy, put_back
 from rig.servers import Etcd
@@ -49,8 +49,12 @@ for node, disk in enumerate(disks):
 is_healthy = fleet.start().healthy(30)
 values = [call(0, "GET", key) for key in (busy, idle)]
 say(f"on the newest disks, healthy is {is_healthy}:", fleet.complaints())
-finish(
-    values[0] != b"confirmed-on-the-newest" or (reply == "OK" and values[1] != b"confirmed-on-the-snapshot"),
+forbid(
+    is_other(values[0], b"confirmed-on-the-newest") or (reply == "OK" and values[1] != b"confirmed-on-the-snapshot"),
+    f"on disks known to be old, SET got {reply}. With the newest back, the two keys read {values}",
+)
+finish_timed(
+    is_refused(values[0]),
     f"on disks known to be old, SET got {reply}. With the newest back, healthy is {is_healthy}, "
     f"and the two keys read {[str(it)[:30] for it in values]}",
 )

@@ -12,8 +12,8 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, TMP, finish, need, say, sys, until
-from rig.client import call, settled
+from rig.case import CONTROL, TMP, finish_timed, forbid, need, say, sys, until
+from rig.client import call, is_other, is_refused, settled
 from rig.cluster import Fleet
 from rig.disks import copy, put_back
 from rig.servers import Etcd
@@ -66,7 +66,8 @@ for node, disk in enumerate(disks):
 fleet.start().healthy(20)
 value = call(0, "GET", keys[0])
 say("on the newest disks:", fleet.complaints())
-finish(
-    is_silent or value != b"new",
+forbid(is_silent or is_other(value, b"new"), f"beside etcd's later record, healthy was {is_silent}, and a read then gave {value}")
+finish_timed(
+    is_refused(value),
     f"beside etcd's later record, healthy was {is_silent}. With the newest disks back, a read gives {str(value)[:40]}",
 )

@@ -13,8 +13,8 @@ import subprocess
 import threading
 import time
 
-from rig.case import CONTROL, finish, need, say
-from rig.client import Err, address, call, durable
+from rig.case import CONTROL, finish_timed, forbid, need, say
+from rig.client import Err, address, call, durable, is_other, is_refused, is_unanswered
 from rig.cluster import Fleet
 from rig.servers import Etcd
 from rig.slots import slot
@@ -65,7 +65,10 @@ fleet.stop()
 fleet.start().healthy(60)
 values, info = durable(0).many([("GET", key) for key in keys]), call(0, "SESSION", "INFO", token)
 lost = sum(max(0, confirmed[key] - (0 if isinstance(value, Err) else int(value or 0))) for key, value in zip(keys, values))
-finish(
+behind = [key for key, value in zip(keys, values) if not is_refused(value) and int(value or 0) < confirmed[key]]
+forbid(behind or any(is_other(it, b"1") for it in reads), f"these keys lack confirmed writes: {behind}; the gateways gave {reads}")
+forbid(is_refused(info) and not is_unanswered(info), f"after the rewind, the original's token gets {info}")
+finish_timed(
     bool(lost) or isinstance(info, Err) or reads != [b"1"] * 3,
     f"rewind exited with {code}. {reads.count(b'1')} of the original's 3 gateways served. After its restart, "
     f"{lost} confirmed writes are missing, and its token gets {str(info)[:30]}",

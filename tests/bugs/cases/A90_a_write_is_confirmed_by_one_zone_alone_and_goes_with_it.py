@@ -12,8 +12,8 @@ import signal
 import threading
 import time
 
-from rig.case import finish, until
-from rig.client import DURABLE, PORT, Client, Err
+from rig.case import finish_timed, forbid, until
+from rig.client import DURABLE, PORT, Client, Err, is_refused
 from rig.machines import zones_after_pauses
 from rig.processes import signal_all
 
@@ -30,7 +30,9 @@ def write(key):
 
 def missing():
     replies = Client(DURABLE, "127.0.0.10").many([("GET", key) for key in keys])
-    return [key for key, reply in zip(keys, replies) if isinstance(reply, Err) or int(reply) < confirmed[key]]
+    behind = [key for key, reply in zip(keys, replies) if not is_refused(reply) and int(reply) < confirmed[key]]
+    forbid(behind, f"these keys lack confirmed writes: {behind}")
+    return [key for key, reply in zip(keys, replies) if is_refused(reply)]
 
 
 fleet = zones_after_pauses(SHARDS)
@@ -49,7 +51,7 @@ signal_all(fleet.processes(1, 4), signal.SIGKILL)
 signal_all(fleet.processes(3), signal.SIGCONT)
 until(lambda: not missing(), 20)
 gone, problems = missing(), sorted({shard["problem"] for shard in fleet.status()["shards"] if shard.get("problem")})
-finish(
+finish_timed(
     bool(gone),
     f"20 s after one zone was lost, {len(gone)} of {len(keys)} shards do not give their confirmed writes. It had been healthy, "
     f"with slow = {before['slow']}. {problems[:2]}",

@@ -11,8 +11,8 @@ shard cannot be loaded, and `status` says that no copy has it.
 import os
 import time
 
-from rig.case import CONTROL, TMP, finish, need, no_scene, say
-from rig.client import durable, fast
+from rig.case import CONTROL, TMP, finish_timed, forbid, need, no_scene, say
+from rig.client import count_kept, durable, fast
 from rig.cluster import Cluster, settle
 from rig.disks import shim
 from rig.loads import load_keys
@@ -75,9 +75,6 @@ settle(cluster)
 say(f"one sync has failed; the cluster is healthy, and has logged {len(cluster.log('WARN', 'ERROR'))} warnings")
 cluster.stop()
 cluster.start(env=env, wait=10)
-kept = sum(reply == 1 for reply in fast().many([("EXISTS", f"key:{n}") for n in range(3000)]))
-finish(
-    kept < 3000,
-    f"after a clean restart {kept} of 3000 committed keys can be read; status says 'No copy has it': "
-    f"{any('No copy has it' in it for it in cluster.shard_problems())}",
-)
+kept = count_kept(fast().many([("EXISTS", f"key:{n}") for n in range(3000)]), 1)
+forbid(kept < 3000 and cluster.has_lost_a_shard(), "after a clean restart, no copy has the shard")
+finish_timed(kept < 3000, f"after a clean restart {kept} of 3000 committed keys can be read")

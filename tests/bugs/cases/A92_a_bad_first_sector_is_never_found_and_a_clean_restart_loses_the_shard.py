@@ -9,7 +9,7 @@ the file again and again, finds nothing, and `status` stays healthy. After a cle
 
 import os
 
-from rig.case import CONTROL, TMP, finish, need, say, until
+from rig.case import CONTROL, TMP, finish_timed, forbid, need, say, until
 from rig.client import fast
 from rig.cluster import Cluster, settle
 from rig.disks import shim, size_of
@@ -44,9 +44,11 @@ was_found = bool(until(lambda: cluster.log("could not be read back"), 25))
 settle(cluster)
 cluster.stop()
 cluster.start(env=env, wait=10)
-kept = sum(isinstance(reply, bytes) for reply in fast().many([("GET", f"key:{n}") for n in range(500)]))
-finish(
+replies = fast().many([("GET", f"key:{n}") for n in range(500)])
+kept = sum(isinstance(reply, bytes) for reply in replies)
+forbid(None in replies or (kept < 500 and was_found and cluster.has_lost_a_shard()), "after a clean restart, committed keys are lost")
+finish_timed(
     kept < 500,
     f"the damage was {'found' if was_found else 'not found in 25 s'}; after a clean restart {kept} of 500 committed keys can be read; "
-    f"status says 'No copy has it': {any('No copy has it' in it for it in cluster.shard_problems())}",
+    f"status says 'No copy has it': {cluster.has_lost_a_shard()}",
 )

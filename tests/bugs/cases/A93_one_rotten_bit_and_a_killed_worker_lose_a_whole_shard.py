@@ -10,8 +10,8 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, need, say, until
-from rig.client import DURABLE, Client, ask
+from rig.case import CONTROL, finish_timed, forbid, need, say, until
+from rig.client import DURABLE, Client, ask, is_refused
 from rig.cluster import Cluster, start
 from rig.disks import size_of
 
@@ -51,4 +51,5 @@ time.sleep(1)
 cluster.healthy(15)
 size = ask("DBSIZE", port=DURABLE)
 say(cluster.shard_problems())
-finish(size != KEYS, f"of {KEYS} confirmed keys, DBSIZE gives {str(size)[:50]}")
+forbid(size != KEYS and (not is_refused(size) or cluster.has_lost_a_shard()), f"confirmed keys are lost, and DBSIZE gives {size}")
+finish_timed(size != KEYS, f"of {KEYS} confirmed keys, DBSIZE gives {str(size)[:50]}")

@@ -11,7 +11,7 @@ The control's session is in database 0.
 import subprocess
 
 from rig.case import CONTROL, finish, need
-from rig.client import DURABLE, PORT, Client
+from rig.client import DURABLE, PORT, Client, answered
 from rig.cluster import Cluster
 from rig.programs import cpp
 
@@ -40,9 +40,9 @@ def transaction(*command):
 
 
 assert set(client.many([("SET", f"gold:{n}", 1) for n in range(1000)])) == {"OK"}
-flushed, left = transaction("FLUSHALL"), client("DBSIZE")
+flushed, left = transaction("FLUSHALL"), answered(client("DBSIZE"))
 loaded = transaction("FUNCTION", "LOAD", "#!lua name=shop\nredis.register_function('price', function() return 7 end)")
-known = client.many([("FCALL", "price", 1, f"gold:{n}") for n in range(1000)]).count(7)
+known = answered(client.many([("FCALL", "price", 1, f"gold:{n}") for n in range(1000)])).count(7)
 is_wrong = left != (0 if flushed == "OK" else 1000) or known != (1000 if loaded == "shop" else 0)
 finish(
     is_wrong,

@@ -10,7 +10,7 @@ credit gets `NOSCRIPT`. The control makes 100 calls of each.
 import hashlib
 
 from rig.case import CONTROL, finish, no_scene
-from rig.client import DURABLE, Client, Err
+from rig.client import DURABLE, Client, Err, answered
 from rig.cluster import Cluster, start
 from rig.slots import tags
 
@@ -34,6 +34,8 @@ calls = [("EVALSHA", sha(debit), 1, there + "ann")] * CALLS + [("EVALSHA", sha(c
 *queued, replies = client.many([("MULTI",), *calls, ("EXEC",)])
 ann, bob = map(int, client("MGET", there + "ann", there + "bob"))
 if not isinstance(replies, list):
+    if (ann, bob) != (1000, 0):
+        answered(replies)
     finish(
         CONTROL or "NOSCRIPT" in str([queued, replies]) or (ann, bob) != (1000, 0),
         f"the transaction was refused with {replies}; ann has {ann} and bob has {bob}",

@@ -12,7 +12,7 @@ With --control each script is a near twin without its trigger. The expected repl
 """
 
 from rig.case import CONTROL, finish, say
-from rig.client import DURABLE, Client
+from rig.client import DURABLE, Client, answered
 from rig.cluster import start_up
 
 CASES = [
@@ -28,7 +28,7 @@ CASES = [
 start_up()
 client, wrong = Client(DURABLE), 0
 for script, twin, expected in CASES:
-    reply = client("EVAL", twin if CONTROL else script, 1, "key")
+    reply = answered(client("EVAL", twin if CONTROL else script, 1, "key"))
     if reply != expected:
         wrong += 1
         say(script, "gave", repr(reply), "and not", expected)

@@ -8,7 +8,7 @@ go, no `expired` event is ever published, and the subscriber stays connected. Th
 
 import time
 
-from rig.case import CONTROL, finish, no_scene, say
+from rig.case import CONTROL, finish_timed, no_scene, say
 from rig.client import DURABLE, FAST, Client
 from rig.cluster import Cluster, start
 
@@ -36,7 +36,7 @@ for database in (0, 1):
     except ConnectionError:
         say("the subscriber was disconnected, which is allowed")
     say(f"database {database}: {KEYS} keys expired, and {len(heard)} events came")
-finish(
+finish_timed(
     bool(missed),
     f"of {KEYS} expiries, a connected subscriber missed so many, by database: {missed}" if missed else "no event was missed in silence",
 )

@@ -12,7 +12,7 @@ With --control the client polls with EXISTS in place of RANDOMKEY.
 import threading
 import time
 
-from rig.case import CONTROL, finish, until
+from rig.case import CONTROL, finish_timed, forbid, until
 from rig.client import FAST, Client, Err
 from rig.cluster import Cluster
 
@@ -44,7 +44,8 @@ for round in range(ROUNDS):
 until(lambda: closed or len(heard) >= KEYS * ROUNDS, 8)
 assert cluster.status()["worldline"] == 0 or not cluster.log("rolling back"), "there was a rollback"
 is_whole = len(heard) == len(set(heard)) == KEYS * ROUNDS
-finish(
+forbid(len(heard) > len(set(heard)) and not closed, f"{len(heard) - len(set(heard))} events came twice")
+finish_timed(
     not is_whole and not closed,
     f"{KEYS * ROUNDS} keys expired; the subscriber heard of {len(heard)}, and " + ("was disconnected" if closed else "is still connected"),
 )

@@ -12,7 +12,7 @@ With --control the fields have no deadlines of their own.
 import threading
 import time
 
-from rig.case import CONTROL, finish, until
+from rig.case import CONTROL, finish_timed, forbid, until
 from rig.client import FAST, Client, Err
 from rig.cluster import Cluster
 
@@ -50,7 +50,8 @@ for n in range(READ):
         assert not isinstance(client("HGET", f"read:{n}", "from"), Err)
 until(lambda: closed or len(heard) >= 2 * UNREAD + READ, 5)
 counts = heard.count(b"unread"), heard.count(b"read")
-finish(
+forbid((counts[0] > UNREAD or counts[1] > READ) and not closed, f"events came twice: {counts}")
+finish_timed(
     counts != (UNREAD, READ) and not closed,
     f"the subscriber heard of {counts[0]} of {UNREAD} hashes that nobody read, and "
     f"{counts[1]} of {READ} that were read, and " + ("was disconnected" if closed else "is still connected"),

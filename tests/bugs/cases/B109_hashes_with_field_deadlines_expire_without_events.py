@@ -9,7 +9,7 @@ control's fields have a minute more.
 
 import time
 
-from rig.case import CONTROL, finish, no_scene
+from rig.case import CONTROL, finish_timed, no_scene
 from rig.client import DURABLE, Client
 from rig.cluster import Cluster, start
 
@@ -38,7 +38,7 @@ try:
 except TimeoutError:
     pass
 except ConnectionError:
-    finish(False, "the subscriber was disconnected, which is allowed")
+    finish_timed(False, "the subscriber was disconnected, which is allowed")
 if client("DBSIZE"):
     no_scene("the keys did not expire")
-finish(len(heard) < KEYS * ROUNDS, f"{KEYS * ROUNDS} keys expired, and a subscriber that stayed connected heard of {len(heard)}")
+finish_timed(len(heard) < KEYS * ROUNDS, f"{KEYS * ROUNDS} keys expired, and a subscriber that stayed connected heard of {len(heard)}")

@@ -10,6 +10,7 @@ With --control the library is loaded on every master.
 """
 
 from rig.case import CONTROL, finish, need, say
+from rig.client import answered
 from rig.cluster import Fleet
 from rig.loads import library
 from rig.servers import redis_cluster
@@ -27,5 +28,5 @@ fleet = Fleet("cluster", 1, shards=4).start()
 need(fleet.healthy(), "the cluster did not start")
 code, output = fleet.run("import", f"redis://127.0.0.1:{PORTS[2]}")
 say(output.splitlines()[0])
-reply = fleet.client()("FCALL", "trade", 1, key)
+reply = answered(fleet.client()("FCALL", "trade", 1, key))
 finish(code == 0 and reply != b"trade ran", f"import exits with {code}, and the source's function then gives {reply!r}")

@@ -10,6 +10,7 @@ With --control the user may run `EXISTS` too.
 """
 
 from rig.case import CONTROL, finish, need, say
+from rig.client import answered
 from rig.cluster import Fleet
 from rig.servers import redis_server
 
@@ -25,5 +26,5 @@ fleet.run("import", url)
 source("DEL", *[f"item:{n}" for n in range(60)])
 status, output = fleet.run("import", url, "--overwrite")
 say(output.splitlines()[0])
-count = fleet.client()("DBSIZE")
+count = answered(fleet.client()("DBSIZE"))
 finish(status == 0 and count != 40, f"import --overwrite exits with {status}. The source has 40 keys, and the cluster {count}")

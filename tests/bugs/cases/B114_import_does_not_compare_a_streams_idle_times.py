@@ -10,7 +10,7 @@ With --control the stream also gets a new entry, so that it is written again.
 
 import time
 
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish_timed, need
 from rig.cluster import Fleet
 from rig.servers import redis_server
 
@@ -32,7 +32,7 @@ if CONTROL:
     source("XADD", "jobs", "2-0", "pay", "bob")
 code, output = fleet.run("import", "redis://127.0.0.1:7000", "--overwrite")
 here, there = (client("XAUTOCLAIM", "jobs", "workers", "second", 10_000, 0, "JUSTID")[1] for client in (fleet.client(), source))
-finish(
+finish_timed(
     code == 0 and here != there,
     f"import --overwrite exits with {code}. A claim of jobs idle for 10 s then takes {there} at the source, and {here} in the cluster",
 )

@@ -14,7 +14,7 @@ import signal
 import subprocess
 
 from rig.case import BIN, CONTROL, TMP, finish, need, until
-from rig.client import PORT
+from rig.client import PORT, answered
 from rig.cluster import Fleet
 from rig.loads import library
 from rig.processes import descendants, spawn
@@ -46,7 +46,7 @@ need(fleet.run("restore", f"{TMP}/monday")[0] == 0, "the restore failed")
 
 client = fleet.client(0)
 need(client("FUNCTION", "LOAD", library("trade")) == b"trade", "the library was not loaded")
-replies = client.many([["FCALL", "trade", 1, key_on(shard, 2)] for shard in range(2)])
+replies = answered(client.many([["FCALL", "trade", 1, key_on(shard, 2)] for shard in range(2)]))
 os.kill(descendants(fleet.running[1].pid)[0], signal.SIGTERM)
 fleet.running[1].wait(60)  # so that faketime removes its shared memory
 finish(replies != [b"trade ran"] * 2, f"after a confirmed load, the function gives {replies} on the two shards")

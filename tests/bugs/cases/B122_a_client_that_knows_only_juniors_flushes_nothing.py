@@ -8,7 +8,7 @@ It reconnects without listing the slots, and gets no MOVED. The control leaves o
 
 import redis
 from rig.case import CONTROL, finish, need, until
-from rig.client import CLUSTER_DURABLE, address, settled
+from rig.client import CLUSTER_DURABLE, address, answered, settled
 from rig.cluster import settle, start_fleet
 
 KEYS = 100
@@ -29,5 +29,5 @@ need(until(lambda: all(fleet.shards_on(node) for node in range(4)), 90), "the sh
 settle(fleet)
 need(all(client.get(f"k{number}") == b"%d" % number for number in range(KEYS)), "a key was not read")
 seen = client.dbsize(target_nodes="primaries"), len(client.keys(target_nodes="primaries")), len(set(client.scan_iter()))
-flushed, left = client.flushall(), settled(0, "DBSIZE")
+flushed, left = client.flushall(), answered(settled(0, "DBSIZE"))
 finish(seen != (KEYS,) * 3 or left, f"GET finds {KEYS} keys; DBSIZE, KEYS and SCAN find {seen}; FLUSHALL gave {flushed}, and left {left}")

@@ -12,7 +12,7 @@ import signal
 import time
 
 from rig.case import CONTROL, finish, need
-from rig.client import DURABLE, Client, Command
+from rig.client import DURABLE, Client, Command, answered
 from rig.cluster import start_up
 
 cluster = start_up()
@@ -40,11 +40,11 @@ def stall(pops: list[Command], other: Command) -> object:
 
 client("RPUSH", "flushed", 1, 2, 3)
 need(stall([("BLPOP", "flushed", 1)], ("FLUSHALL",)) == "OK", "the flush was not confirmed")
-left = client("KEYS", "*")
+left = answered(client("KEYS", "*"))
 client.many([("RPUSH", "timed", 1), ("EXPIRE", "timed", 100), ("RPUSH", "deleted", 1, 2), ("RPUSH", "ordered", 1, 2, 3, 4)])
 pops: list[Command] = [("BLPOP", key, 1) for key in ("timed", "deleted", "ordered", "ordered", "ordered")]
 need(stall(pops, ("DEL", "deleted")) == 1, "the removal was not confirmed")
-ttl, exists, order = client.many([("TTL", "timed"), ("EXISTS", "deleted"), ("LRANGE", "ordered", 0, -1)])
+ttl, exists, order = answered(client.many([("TTL", "timed"), ("EXISTS", "deleted"), ("LRANGE", "ordered", 0, -1)]))
 finish(
     left or ttl == -1 or exists or order != sorted(order),
     f"after FLUSHALL there is {left}; a deleted list exists: {exists}; a list with a deadline has TTL {ttl}; 1 2 3 4 has become {order}",

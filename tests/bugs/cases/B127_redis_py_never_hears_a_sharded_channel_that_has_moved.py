@@ -10,7 +10,7 @@ Trigger: a client lists the slots, and a drained node is then given shards again
 import time
 
 import redis
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import CLUSTER_DURABLE, address, call
 from rig.cluster import settle, start_fleet
 
@@ -37,7 +37,7 @@ for _ in range(3):
     need(until(lambda: has_all("ssubscribe"), 20, 0), "not every subscription was confirmed")
     time.sleep(1)
 need(all(isinstance(call(0, "SPUBLISH", channel, "hello"), int) for channel in channels), "a message was not confirmed")
-finish(
+finish_timed(
     not until(lambda: has_all("smessage"), 10, 0),
     f"{len(channels)} subscriptions were confirmed; {len(seen['smessage'])} got their message, and {len(seen['sunsubscribe'])} were ended",
 )

@@ -15,8 +15,8 @@ import shutil
 import sys
 import time
 
-from rig.case import CONTROL, TMP, finish, need, say, until
-from rig.client import settled
+from rig.case import CONTROL, TMP, finish_timed, forbid, need, say, until
+from rig.client import is_refused, settled
 from rig.cluster import Fleet
 from rig.disks import copy, put_back
 from rig.servers import Etcd
@@ -66,8 +66,7 @@ if "--empty-etcd" in sys.argv:
 fleet.start(0)
 value = settled(0, "GET", "key", seconds=30)
 say("a write gives", settled(0, "SET", "other", 2, seconds=1))
-if value == b"old":
-    finish(True, f"nobody has chosen a history, and a read gives {value}")
+forbid(value == b"old", f"nobody has chosen a history, and a read gives {value}")
 
 if "--went-on" in sys.argv and not CONTROL:
     etcd.start()
@@ -75,4 +74,5 @@ if "--went-on" in sys.argv and not CONTROL:
 need(until(lambda: "accept lost-commits" in str(fleet.complaints()), 60), f"status names no choice: {fleet.complaints()}")
 say(fleet.run("accept", "lost-commits", "--yes"))
 value = settled(0, "GET", "other", seconds=90)
-finish(value not in (b"1", b"2"), f"the refusal lasted, and after the operator's choice a read gives {value}")
+forbid(not is_refused(value) and value not in (b"1", b"2"), f"after the operator's choice a read gives {value}")
+finish_timed(is_refused(value), f"the refusal lasted, and after the operator's choice a read gives {value}")

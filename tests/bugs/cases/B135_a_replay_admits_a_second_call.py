@@ -13,7 +13,7 @@ import subprocess
 
 import tidemark.asyncio
 from rig.case import CONTROL, finish, need, until
-from rig.client import DURABLE, PORT, ask
+from rig.client import DURABLE, PORT, answered, ask
 from rig.cluster import Cluster
 from rig.processes import spawn
 from rig.programs import javascript
@@ -82,5 +82,5 @@ def in_typescript() -> int:
 
 attempts = [asyncio.run(in_python()), in_typescript()]
 need(CONTROL or min(attempts) > 1, "a rollback took nothing")
-credits = {library: ask("GET", library, port=DURABLE) for library in ("asyncio", "typescript")}
+credits = {library: answered(ask("GET", library, port=DURABLE)) for library in ("asyncio", "typescript")}
 finish(any(credits.values()), f"both debits failed, and the credits are {credits}")

@@ -13,7 +13,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, need, say, too_slow, until
+from rig.case import CONTROL, finish, need, no_scene, say, until
 from rig.client import DURABLE, Client
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -39,7 +39,7 @@ time.sleep(0.5)
 os.kill(workers[GUILD], signal.SIGSTOP)
 os.kill(workers[OWNER], signal.SIGCONT)
 if not until(lambda: Client(DURABLE)("GET", gold[ANN]) == b"70", 3):
-    too_slow("the pauses did not fall where they should")
+    no_scene("the pauses did not fall where they should")
 os.kill(workers[MARKET], signal.SIGKILL)
 time.sleep(2)
 for shard in GUILD, BOB:

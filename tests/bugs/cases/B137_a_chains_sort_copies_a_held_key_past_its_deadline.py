@@ -13,7 +13,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, need, too_slow, until
+from rig.case import CONTROL, finish, need, no_scene, until
 from rig.client import DURABLE, FAST, Client
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -34,7 +34,7 @@ time.sleep(0.5)
 os.kill(workers[GUILD], signal.SIGSTOP)
 os.kill(workers[SELLER], signal.SIGCONT)
 if not until(lambda: other.many([("GET", gold[ANN]), ("GET", gold[SELLER])]) == [b"70", b"100"], 1):
-    too_slow("the pauses did not fall where they should")
+    no_scene("the pauses did not fall where they should")
 time.sleep(2.5)
 
 sort = ("SORT", market + "ids", "GET", market + "offer:*", "STORE", market + "listing")

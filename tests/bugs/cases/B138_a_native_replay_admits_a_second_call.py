@@ -11,7 +11,7 @@ import signal
 import subprocess
 
 from rig.case import CONTROL, finish, need, until
-from rig.client import DURABLE, PORT, ask
+from rig.client import DURABLE, PORT, answered, ask
 from rig.cluster import Cluster, start
 from rig.processes import spawn
 from rig.programs import cpp, csharp
@@ -95,5 +95,5 @@ def attempts_of(*command: str) -> int:
 
 attempts = [attempts_of(CPP), attempts_of("mono", CSHARP)]
 need(CONTROL or min(attempts) > 1, "a rollback took nothing")
-credits = {library: ask("GET", library, port=DURABLE) for library in ("C++", "C#")}
+credits = {library: answered(ask("GET", library, port=DURABLE)) for library in ("C++", "C#")}
 finish(any(credits.values()), f"both debits failed, and the credits are {credits}")

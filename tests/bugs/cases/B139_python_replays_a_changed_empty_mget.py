@@ -11,7 +11,7 @@ from typing import Any
 
 import tidemark
 from rig.case import CONTROL, finish, need, until
-from rig.client import DURABLE, PORT, ask
+from rig.client import DURABLE, PORT, answered, ask
 from rig.cluster import Cluster, start
 
 cluster = start(Cluster("c", "--shards", 1, "--workers", 1, "--on-crash", "rollback", "--checkpoint-ms", 5000, "--max-loss-ms", 50000))
@@ -38,5 +38,5 @@ def reward(action: Any) -> None:
 commit()
 tidemark.Client(f"redis://127.0.0.1:{PORT}").session().run(reward)
 need(len(seen) > 1, "the rollback took nothing")
-gold = ask("GET", "gold:ann", port=DURABLE)
+gold = answered(ask("GET", "gold:ann", port=DURABLE))
 finish(gold != b"50", f"mget gave {seen}, and Ann has {gold} gold for a score of {ask('GET', 'score:ann', port=DURABLE)}")

@@ -5,6 +5,7 @@ In the control nothing is dropped.
 """
 
 from rig.case import CONTROL, finish, need, until
+from rig.client import answered
 from rig.cluster import start_fleet
 from rig.network import nft
 from rig.servers import redis_server
@@ -19,5 +20,5 @@ if not CONTROL:
 need(master("SET", "gold", 70) == "OK", "a write failed")
 status, words = fleet.run("import", "127.0.0.1:7001", timeout=150)
 need(status == 0 or (not CONTROL and "is a replica" in words), words)
-gold = fleet.client()("GET", "gold")
+gold = answered(fleet.client()("GET", "gold"))
 finish(status == 0 and gold != b"70", f"the master has 70 and the target {gold}; import exits with {status}: {words}")

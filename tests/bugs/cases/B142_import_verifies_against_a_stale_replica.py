@@ -6,6 +6,7 @@ In the control the link stays up.
 """
 
 from rig.case import CONTROL, finish, need, until
+from rig.client import answered
 from rig.cluster import start_fleet
 from rig.servers import redis_server
 
@@ -21,5 +22,5 @@ if not CONTROL:  # The master gets a new password, and the replica does not.
 need(master("SET", "gold", 70) == "OK", "a write failed")
 need(not CONTROL or until(lambda: replica("GET", "gold") == b"70", 30), "the replica did not catch up")
 status, words = fleet.run("import", "127.0.0.1:7001", "--overwrite")
-gold = fleet.client()("GET", "gold")
+gold = answered(fleet.client()("GET", "gold"))
 finish(status == 0 and gold != b"70", f"the master has 70 and the target {gold}; import exits with {status}: {words.splitlines()[0]}")

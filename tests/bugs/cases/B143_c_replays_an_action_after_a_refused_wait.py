@@ -11,7 +11,7 @@ import signal
 import subprocess
 
 from rig.case import CONTROL, finish, need, until
-from rig.client import DURABLE, PORT, ask
+from rig.client import DURABLE, PORT, answered, ask
 from rig.cluster import Cluster, start
 from rig.processes import spawn
 from rig.programs import cpp
@@ -79,7 +79,7 @@ def credit_behind(call: str) -> object:
             commit()
         print(file=program.stdin, flush=True)
     need(int(program.stdout.readline()) > 1, "a rollback took nothing")
-    return ask("GET", call, port=DURABLE)
+    return answered(ask("GET", call, port=DURABLE))
 
 
 calls = ("execute", "chain", "transaction") if CONTROL else ("wait_committed", "set_timeout", "issued")

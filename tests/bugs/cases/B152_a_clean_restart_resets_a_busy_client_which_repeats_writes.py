@@ -7,7 +7,7 @@ With --control the program pushes as often, but lets its event loop run in betwe
 
 import sys
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, forbid, need, until
 from rig.client import DURABLE, Client
 from rig.cluster import start_up
 from rig.processes import spawn
@@ -37,6 +37,6 @@ for restarts in range(1, 4):
     await_pushes()
     jobs = [int(job.split()[0]) for job in Client(DURABLE)("LRANGE", "jobs", 0, -1)]
     if twice := sorted({job for job in jobs if jobs.count(job) > 1}):
-        restart.need_unhurried()
-        finish(True, f"after {restarts} restarts, these pushes ran twice: {twice}")
-finish(False, f"each of {len(jobs)} pushes ran once")
+        forbid(not restart.ran_out_of_time, f"these pushes ran twice: {twice}")
+        finish_timed(True, f"after {restarts} restarts, these pushes ran twice: {twice}")
+finish_timed(False, f"each of {len(jobs)} pushes ran once")

@@ -15,7 +15,7 @@ import re
 import signal
 import time
 
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish_timed, forbid
 from rig.client import DURABLE, Client, Err
 from rig.cluster import Cluster
 
@@ -53,7 +53,8 @@ def show(ids):
     return " ".join(it.decode() for it in ids) or "nothing"
 
 
-finish(
+forbid(isinstance(reply, list) and read != added, f"one transaction committed {show(added)}, and the reader got {show(read)}")
+finish_timed(
     read != added and not isinstance(reply, Err),
     f"one transaction committed {show(added)}; the durable reader that was waiting got {reply if isinstance(reply, Err) else show(read)}",
 )

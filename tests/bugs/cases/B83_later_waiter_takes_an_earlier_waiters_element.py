@@ -8,7 +8,7 @@ list. Redis gives the first client the job in `high`, and the second the one in 
 import socket
 import time
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, need, say, until
 from rig.client import DURABLE, Client
 from rig.cluster import Cluster, start
 
@@ -46,4 +46,4 @@ for trial in range(TRIALS):
         passed += 1
         say(f"the earlier waiter got {earlier}, the later one {later}, and {low} still holds {producer('LRANGE', low, 0, -1)}")
     first.socket.shutdown(socket.SHUT_RDWR)
-finish(passed > 0, f"the later waiter took the earlier one's element in {passed} of {TRIALS} trials")
+finish_timed(passed > 0, f"the later waiter took the earlier one's element in {passed} of {TRIALS} trials")

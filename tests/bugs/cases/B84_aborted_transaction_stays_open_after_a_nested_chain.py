@@ -7,7 +7,7 @@ run. After `DISCARD` instead, every data command gets an error. The control nest
 """
 
 from rig.case import CONTROL, finish, say
-from rig.client import DURABLE, Client
+from rig.client import DURABLE, Client, answered
 from rig.cluster import Cluster, start
 
 start(Cluster("a", "--shards", 4, "--workers", 1))
@@ -16,7 +16,7 @@ for ending in ("EXEC", "DISCARD"):
     client = Client(DURABLE)
     client("SET", "gold", 100)
     ended = client.many([("MULTI",), nested, ("INCR", "other"), (ending,)])[-1]
-    later = client.many([("INCRBY", "gold", 5), ("GET", "gold")])
+    later = answered(client.many([("INCRBY", "gold", 5), ("GET", "gold")]))
     say(f"{ending} gave {ended!r}")
     if later != [105, b"105"]:
         wrong.append(f"after {ending}, INCRBY and GET gave {[str(reply)[:24] for reply in later]}")

@@ -8,7 +8,7 @@ Trigger: a pipeline of SELECT 1 and SESSION NEW on a cluster port, which refuses
 """
 
 from rig.case import CONTROL, finish
-from rig.client import CLUSTER_FAST, DURABLE, FAST, Client, Err, address
+from rig.client import CLUSTER_FAST, DURABLE, FAST, Client, Err, address, answered
 from rig.cluster import start_fleet
 
 start_fleet(1, 4)
@@ -18,5 +18,5 @@ selected, token = Client(FAST if CONTROL else CLUSTER_FAST, address(0)).many([("
 if isinstance(token, Err):
     finish(False, f"SESSION NEW got {token}")
 Client(FAST, address(0))("SESSION", "DO", token, "SET", "gold", 0)
-gold = live("GET", "gold")
+gold = answered(live("GET", "gold"))
 finish(gold != b"100", f"SELECT 1 got '{selected}', SESSION NEW gave a token, and after its SET database 0 holds {gold}, where it held 100")

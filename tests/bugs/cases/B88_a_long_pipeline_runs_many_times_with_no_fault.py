@@ -4,35 +4,23 @@ Trigger: no fault. Default `redis.asyncio` sends one pipeline to the session por
 reads only 64 MiB ahead, and the rest as it commits. The client's write times out after 5 s, and it sends everything again. The control
 is the same on Valkey.
 
-The gateway leaves itself half of those 5 s to read the excess. If the machine took half of that, a repeat gives no verdict.
 """
 
 import asyncio
-import os
 import time
 
 import redis.asyncio
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import Err, ask
 from rig.cluster import Cluster, start
-from rig.no_fault import NoFault
-from rig.processes import descendants
 from rig.servers import start_valkey
 
 MB = 190
 port = start_valkey() if CONTROL else start(Cluster("a", "--workers", 2, "--lease-ms", 3000)).port
-no_fault, given_up_at = NoFault([os.getpid(), *descendants(os.getpid())]), []
-
-
-class Connection(redis.asyncio.Connection):
-    async def disconnect(self, *args, **options):
-        given_up_at.append(time.monotonic())
-        await super().disconnect(*args, **options)
 
 
 async def load():
     client = redis.asyncio.Redis(port=port, host="127.0.0.1")
-    client.connection_pool.connection_class = Connection
     pipeline = client.pipeline(transaction=False)
     pipeline.incr("runs")
     for n in range(MB * 1000):
@@ -44,10 +32,7 @@ async def load():
 
 
 outcome = asyncio.run(load())
-no_fault.stop()
 time.sleep(1)
 runs = until(lambda: not isinstance(reply := ask("GET", "runs", port=port), Err) and (reply or b"0"), 20)
 need(runs, "the counter cannot be read")
-if int(runs) > 1 and given_up_at:
-    no_fault.need_before(given_up_at[0], 5, slack=2.5)
-finish(int(runs) > 1, f"one INCR at the head of {MB} MB ran {int(runs)} times, and the client got {outcome}")
+finish_timed(int(runs) > 1, f"one INCR at the head of {MB} MB ran {int(runs)} times, and the client got {outcome}")

@@ -12,7 +12,7 @@ import subprocess
 import threading
 import time
 
-from rig.case import TMP, finish, need, say, sys, until
+from rig.case import TMP, finish_timed, forbid, need, say, sys, until
 from rig.client import DURABLE, address
 from rig.cluster import start_fleet
 from rig.network import cut_off_node_2
@@ -49,7 +49,8 @@ else:
     say("world-line", server.status()["worldline"])
 until(lambda: len(seen["done"]) == 8, 95)
 twice = sum(count > 1 for count in seen["paid"].values())
-finish(
-    twice > 0 or len(seen["done"]) < 8,
+forbid(twice, f"{twice} jobs ran twice; errors: {dict(seen['error'])}")
+finish_timed(
+    len(seen["done"]) < 8,
     f"{len(seen['done'])} of 8 jobs were completed, and {twice} ran twice; errors: {dict(seen['error'])}",
 )

@@ -12,7 +12,7 @@ import signal
 import subprocess
 import time
 
-from rig.case import CONTROL, finish, need, too_slow
+from rig.case import CONTROL, finish_timed, forbid, need, no_scene
 from rig.client import DURABLE
 from rig.cluster import Cluster
 from rig.processes import spawn
@@ -57,13 +57,15 @@ if not CONTROL:
     time.sleep(6)
     os.kill(coordinator, signal.SIGCONT)
     if not cluster.healthy(60):
-        too_slow("the cluster did not recover in a minute")
+        no_scene("the cluster did not recover in a minute")
 said = app.communicate(timeout=90)[0]
 if app.returncode:
-    finish(True, f"the application exited with status {app.returncode}")
+    finish_timed(True, f"the application exited with status {app.returncode}")
 seen = json.loads(said)
 ran = seen.pop("ran")
-finish(
-    sorted(ran) != list(range(1, seen["added"] + 1)) or bool(seen["errors"]) or not (CONTROL or seen["timeouts"]),
+is_exact = sorted(ran) == list(range(1, seen["added"] + 1))
+forbid(len(ran) > len(set(ran)) or not (is_exact or seen["errors"]), f"{len(ran)} runs of {len(set(ran))} jobs; {seen}")
+finish_timed(
+    seen["errors"] or not (CONTROL or seen["timeouts"]),
     f"{len(ran)} runs of {len(set(ran))} jobs; {seen}",
 )

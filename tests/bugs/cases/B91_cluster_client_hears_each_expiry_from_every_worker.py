@@ -11,7 +11,7 @@ import collections
 import threading
 import time
 
-from rig.case import BEGAN, CONTROL, finish, sys, until
+from rig.case import BEGAN, CONTROL, finish_timed, forbid, sys, until
 from rig.client import CLUSTER_DURABLE, DURABLE, Client, address
 from rig.cluster import start_up
 from rig.slots import owners
@@ -55,7 +55,8 @@ for read in readers:
 assert Client(DURABLE, address(0)).many([["SET", key, 1, "PX", 100] for key in keys]) == ["OK"] * len(keys)
 until(lambda: all(heard[key] for key in keys), 10)
 time.sleep(2)
-finish(
+forbid(any(heard[key] > 1 for key in keys), f"{len(keys)} keys expired, and the client heard {sum(heard[key] for key in keys)} events")
+finish_timed(
     any(heard[key] != 1 for key in keys),
     f"{len(keys)} keys expired on {len(workers)} workers, and the client heard {sum(heard[key] for key in keys)} events",
 )

@@ -8,7 +8,7 @@ Trigger: FCALL on the direct path. No fault.
 """
 
 from rig.case import CONTROL, finish
-from rig.client import CLUSTER_DURABLE, CLUSTER_FAST
+from rig.client import CLUSTER_DURABLE, CLUSTER_FAST, answered
 from rig.cluster import start_fleet
 from rig.slots import at, owner, slots
 
@@ -19,5 +19,5 @@ subscriber("SUBSCRIBE", "lobby")
 client(
     "FUNCTION", "LOAD", "#!lua name=game\nredis.register_function('tell', function() return redis.call('publish', 'lobby', 'hello') end)"
 )
-count = client("FCALL", "tell", 1, "key")
+count = answered(client("FCALL", "tell", 1, "key"))
 finish(count != 1, f"the function's PUBLISH returned {count}, and the subscriber heard {subscriber.read()[2]}")

@@ -10,7 +10,7 @@ import threading
 import time
 from pathlib import Path
 
-from rig.case import CONTROL, finish, need, sys
+from rig.case import CONTROL, finish_timed, forbid, need, sys
 from rig.client import DURABLE, FAST, Client, ask
 from rig.cluster import Cluster
 
@@ -38,7 +38,8 @@ thread.join()
 cluster.healthy()
 deaths = [line.rsplit(": it ", 1)[-1].strip() for line in Path(cluster.out).read_text().splitlines() if "is gone" in line]
 rollbacks = cluster.status()["worldline"] - 1
-finish(
+forbid(any("SIGSEGV" in it for it in deaths), f"the script crashed its worker: {set(deaths)}")
+finish_timed(
     bool(deaths or failures or rollbacks),
     f"the script got {str(reply)[:50]!r}; its worker died {len(deaths)} times {set(deaths) or ''}, "
     f"{len(failures)} of another client's durable writes failed, {rollbacks} rollbacks",

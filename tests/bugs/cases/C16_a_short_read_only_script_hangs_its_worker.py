@@ -14,7 +14,7 @@ import struct
 import threading
 import time
 
-from rig.case import CONTROL, finish, sys
+from rig.case import CONTROL, finish_timed, sys
 from rig.client import DURABLE, attempt
 from rig.users import login, start_guarded
 
@@ -49,7 +49,7 @@ writer.join(10)
 cluster.healthy()
 failed = [reply for _, reply in seen if reply != "OK"]
 was_killed, rollbacks = sorted(cluster.pids("worker")) != workers, cluster.status()["worldline"] - worldline
-finish(
+finish_timed(
     bool(failed or was_killed or rollbacks),
     f"the script got {str(reply)[:20]!r} after {took:.1f} s; worker killed: {was_killed}; rollbacks: {rollbacks}; "
     f"{len(failed)} of a bystander's writes failed, and its slowest took {max(seen)[0]:.1f} s",

@@ -10,7 +10,7 @@ Trigger: a library that registers 1,024 functions with one description of 64 KiB
 
 import time
 
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish_timed, need
 from rig.client import is_refused
 from rig.processes import resident_mib
 from rig.users import login, start_guarded
@@ -28,7 +28,7 @@ for number in range(LOADS):
     need(is_refused(client("FUNCTION", "LOAD", source)), "a library was not refused")
 time.sleep(10)
 after = resident_mib(worker)
-finish(
+finish_timed(
     after - before > LIMIT + 8 + 128,
     f"10 s after {LOADS} refused loads of {len(source)} bytes, the empty worker has {after} MiB, from {before}, under a limit of {LIMIT}",
 )

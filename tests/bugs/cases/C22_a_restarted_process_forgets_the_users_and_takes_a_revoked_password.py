@@ -13,7 +13,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, TMP, finish, need, until
+from rig.case import CONTROL, TMP, finish_timed, forbid, need, until
 from rig.cluster import Fleet
 
 
@@ -52,7 +52,8 @@ need(before == ["user game", "the present password"], f"before the kill it admit
 os.kill(fleet.pids(0, "gateway")[0], signal.SIGKILL)
 time.sleep(1)
 if not until(lambda: admitted() is not None, 20):
-    finish(True, "the gateway did not come back")
+    finish_timed(True, "the gateway did not come back")
 time.sleep(2)
 after = admitted()
-finish(after != before, f"the node admitted {before} before its gateway was restarted, and {after} afterwards")
+forbid(after not in (None, before), f"the node admitted {before} before its gateway was restarted, and {after} afterwards")
+finish_timed(after != before, f"the node admitted {before} before its gateway was restarted, and {after} afterwards")

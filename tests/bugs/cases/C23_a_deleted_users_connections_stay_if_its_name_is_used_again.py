@@ -10,7 +10,7 @@ this is the one way to throw out a thief without a restart. Redis and Valkey clo
 
 import time
 
-from rig.case import CONTROL, finish, no_scene
+from rig.case import CONTROL, finish_timed, no_scene
 from rig.client import DURABLE, FAST, PORT, WORKER_DURABLE, WORKER_FAST, attempt
 from rig.users import login, start_guarded
 
@@ -25,4 +25,4 @@ if operator("ACL", "SETUSER", "game", "on", ">new", "~player:*", "+@all", "-@dan
     no_scene("the user was not made")
 time.sleep(5)
 still = [f"P+{port - PORT}" for port, thief in thieves.items() if attempt(thief, "SET", "player:1", "stolen") == "OK"]
-finish(bool(still), f"5 s after DELUSER, the deleted user's connections could write on {still or 'no port'}")
+finish_timed(bool(still), f"5 s after DELUSER, the deleted user's connections could write on {still or 'no port'}")

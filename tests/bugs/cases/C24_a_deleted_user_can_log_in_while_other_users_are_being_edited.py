@@ -9,7 +9,7 @@ Trigger: ACL DELUSER while a script adds or changes other users, more than five 
 
 import time
 
-from rig.case import CONTROL, finish, no_scene
+from rig.case import CONTROL, finish_timed, no_scene
 from rig.client import WORKER_DURABLE, WORKER_FAST, attempt
 from rig.users import connect, login, start_guarded
 
@@ -27,7 +27,7 @@ for number in range(100):
     if connect(WORKER_FAST)("AUTH", "game", "leaked") == "OK":
         last_login = since
     time.sleep(max(0, deleted_at + (number + 1) / 10 - time.time()))
-finish(
+finish_timed(
     max(last_write, last_login) > 1.5,
     f"the deleted user last wrote {last_write:.1f} s after DELUSER, and last logged in after {last_login:.1f} s, of 10 s",
 )

@@ -6,8 +6,8 @@ In the control the passwords are in the URLs.
 
 from pathlib import Path
 
-from rig.case import BIN, CONTROL, TMP, finish, need
-from rig.client import DURABLE, Client
+from rig.case import BIN, CONTROL, TMP, finish_timed, forbid, need
+from rig.client import DURABLE, Client, is_other
 from rig.cluster import start_up
 from rig.processes import spawn
 from rig.servers import redis_server
@@ -23,4 +23,5 @@ else:
     args = ["127.0.0.1:7000", "--source-password-file", f"{TMP}/old", "--to", f"127.0.0.1:{DURABLE}", "--to-password-file", f"{TMP}/new"]
 status = spawn([BIN, "import", *args], f"{TMP}/import.out").wait(120)
 _, gold = Client(DURABLE, begins=False).many([("AUTH", "new-secret"), ("GET", "gold")])
-finish(status != 0 or gold != b"100", f"import exits with {status}, and the cluster has {gold!r}")
+forbid(status == 0 and is_other(gold, b"100"), f"import exits with 0, and the cluster has {gold!r}")
+finish_timed(status != 0 or gold != b"100", f"import exits with {status}, and the cluster has {gold!r}")

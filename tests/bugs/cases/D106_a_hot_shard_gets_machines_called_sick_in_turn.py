@@ -8,13 +8,11 @@ The control has fast links.
 
 import time
 
-from rig.case import CONTROL, finish, in_background, need, say, too_slow
+from rig.case import CONTROL, finish_timed, in_background, need, no_scene, say
 from rig.client import FAST, Client, address
 from rig.cluster import Fleet, settle
-from rig.machines import need_sound
 from rig.network import link_speed
 from rig.slots import tag_for
-from rig.stalls import Stalls
 
 NODES, SHARDS, HOT = 6, 12, 4
 if not CONTROL:
@@ -32,17 +30,13 @@ def write() -> None:
         time.sleep(0.02)
 
 
-stalls = Stalls(fleet.processes(HOT))
 writer, named = in_background(write), set()
 while time.time() < end:
     named.update(fleet.status()["slow"])
     time.sleep(0.5)
 writer.join()
-stalls.stop()
 say(*fleet.log("WARN"))
 need(sum(confirmed), "nothing was written")
 if fleet.log("went silent") and not named:
-    too_slow("a node was held up for a lease")
-if HOT in named:
-    need_sound(stalls)
-finish(HOT in named, f"{sum(confirmed) // 500} MB were written, and nodes {sorted(named)} were called sick")
+    no_scene("a node was held up for a lease")
+finish_timed(HOT in named, f"{sum(confirmed) // 500} MB were written, and nodes {sorted(named)} were called sick")

@@ -11,7 +11,7 @@ Trigger: one of three machines is cut off from the other two, and clients still 
 import time
 
 import redis
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import CLUSTER_DURABLE, DURABLE, Client, address
 from rig.cluster import start_fleet
 from rig.network import cut
@@ -47,13 +47,13 @@ while time.time() < began + served + SECONDS:
         errors.append(str(error))
         time.sleep(0.1)
     else:
-        finish(
+        finish_timed(
             False,
             f"the shard served elsewhere after {served:.1f} s, "
             f"and RedisCluster reached it after {time.time() - began:.1f} s and {len(errors)} errors",
         )
 state = at(victim)("CLUSTER", "INFO").split()[0].decode()
-finish(
+finish_timed(
     True,
     f"the shard served elsewhere after {served:.1f} s, "
     f"but all {len(errors)} calls of RedisCluster in the next {SECONDS} s failed ({errors[-1][:7]}); the cut-off worker says {state}",

@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import tidemark
 import tidemark.asyncio
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, need, say, until
 from rig.client import PORT, address, durable
 from rig.cluster import start_fleet
 from rig.network import between
@@ -81,7 +81,7 @@ time.sleep(5)
 go.set()
 times = {name: call.result(70) for name, call in calls.items()}
 slow = {name: sum(it > 2 for it in each) for name, each in times.items()}
-finish(
+finish_timed(
     max(slow.values()) >= 6,
     f"in {SECONDS} s with every shard serving, "
     + ", ".join(f"{slow[name]} of {len(each)} commands took over 2 s in {name}" for name, each in times.items()),

@@ -11,7 +11,7 @@ is then neither answered nor closed. One that stays subscribed is closed, and so
 
 import time
 
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish_timed
 from rig.client import FAST, Client, address
 from rig.cluster import start_fleet
 from rig.network import cut
@@ -25,11 +25,11 @@ began = time.time()
 try:
     outcome = client.many([("UNSUBSCRIBE", "match"), ("PING",)])
 except TimeoutError:
-    finish(
+    finish_timed(
         True,
         f"UNSUBSCRIBE and PING had no answer in {SECONDS} s, and the connection stayed open, "
         f"while a new one got {Client(FAST, address(1))('PING')}",
     )
 except ConnectionError:
     outcome = "a closed connection"
-finish(False, f"it got {outcome} after {time.time() - began:.1f} s")
+finish_timed(False, f"it got {outcome} after {time.time() - began:.1f} s")

@@ -9,8 +9,8 @@ With --rq the consumer is a real `rq worker`, which must be on the PATH. With --
 
 from pathlib import Path
 
-from rig.case import TMP, finish, need, sys, until
-from rig.client import DURABLE, Client, address
+from rig.case import TMP, finish_timed, forbid, need, sys, until
+from rig.client import DURABLE, Client, address, is_other
 from rig.cluster import start_fleet
 from rig.network import cut_off_node_2
 from rig.processes import spawn
@@ -29,7 +29,7 @@ cut_off_node_2(fleet)
 
 if "--rq" in sys.argv:
     has_died = until(lambda: worker.poll() is not None, 20)
-    finish(
+    finish_timed(
         has_died,
         f"rq's worker exited: {[line.strip() for line in Path(f'{TMP}/rq.out').read_text().splitlines() if 'Error:' in line][-1:]}"
         if has_died
@@ -37,4 +37,5 @@ if "--rq" in sys.argv:
     )
 assert producer("RPUSH", "jobs", "job") == 1
 reply = consumer.read()
-finish(reply != [b"jobs", b"job"], f"BLPOP jobs 0, on a list that was empty until the fault had ended, gave {reply!r}")
+forbid(is_other(reply, [b"jobs", b"job"]), f"BLPOP jobs 0 gave {reply!r}")
+finish_timed(reply != [b"jobs", b"job"], f"BLPOP jobs 0, on a list that was empty until the fault had ended, gave {reply!r}")

@@ -11,7 +11,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from rig.case import TMP, finish, need, sys, until
+from rig.case import TMP, finish_timed, need, sys, until
 from rig.client import DURABLE, Client, address
 from rig.cluster import start_fleet
 from rig.network import cut_off_node_2
@@ -42,4 +42,4 @@ else:
     cut_off_node_2(server)
 has_exited = until(lambda: app.poll() is not None, 5)
 why = [line.strip() for line in Path(f"{TMP}/app.out").read_text().splitlines() if "INDOUBT" in line][:1]
-finish(has_exited, f"the socket.io server exited with status {app.poll()}: {why}" if has_exited else "the socket.io server lives")
+finish_timed(has_exited, f"the socket.io server exited with status {app.poll()}: {why}" if has_exited else "the socket.io server lives")

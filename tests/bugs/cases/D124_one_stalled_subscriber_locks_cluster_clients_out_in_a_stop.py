@@ -11,7 +11,7 @@ Trigger: SIGTERM to one of three nodes, with two copies, while a subscriber at i
 import time
 
 import redis
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish_timed
 from rig.client import CLUSTER_DURABLE, DURABLE, Client, address
 from rig.cluster import start_fleet
 from rig.slots import at, key_at, slots, workers
@@ -37,6 +37,6 @@ while time.time() < began + 40:
         break
     except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
         errors.append(type(error).__name__)
-finish(
+finish_timed(
     bool(errors), f"another client reached the worker's slots {time.time() - began:.1f} s after the signal, and its calls raised {errors}"
 )

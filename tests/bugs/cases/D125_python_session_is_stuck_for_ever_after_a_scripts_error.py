@@ -9,7 +9,7 @@ The control's script says BADPASS.
 
 import threading
 
-from rig.case import CONTROL, finish, need, say, sys
+from rig.case import CONTROL, finish_timed, need, say, sys
 from rig.client import PORT
 from rig.cluster import Cluster
 
@@ -56,6 +56,6 @@ async def with_asyncio():
 
 note("asyncio's eval", lambda: asyncio.run(with_asyncio()))
 wrong = {name: it for name, it in seen.items() if it != ("1" if name == "the next command" else "CommandError")}
-finish(
+finish_timed(
     bool(wrong), "; ".join(f"{name} gave {it}" for name, it in wrong.items()) or "each call raised CommandError, and the session went on"
 )

@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import tidemark
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import PORT, address, durable
 from rig.cluster import start_fleet
 from rig.network import silence
@@ -45,4 +45,6 @@ need(
     until(lambda: all(isinstance(it, int) for it in durable(0).many([("INCR", key) for _, key in players])), 40), "the shards did not move"
 )
 took = tick()
-finish(took > 5, f"with every shard serving again, {SHARDS} players' calls took {took:.1f} s; before the fault they took {before:.3f} s")
+finish_timed(
+    took > 5, f"with every shard serving again, {SHARDS} players' calls took {took:.1f} s; before the fault they took {before:.3f} s"
+)

@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 import tidemark
-from rig.case import CONTROL, finish, need, too_slow
+from rig.case import CONTROL, finish, need, no_scene
 from rig.client import PORT
 from rig.cluster import Cluster
 
@@ -45,7 +45,7 @@ for count, pid in enumerate(workers, 1):
     try:
         os.kill(pid, signal.SIGCONT)
     except ProcessLookupError:
-        too_slow("a pause lasted so long that its worker was replaced")
+        no_scene("a pause lasted so long that its worker was replaced")
     time.sleep(0.2)
     try:
         Path(os.devnull).read_bytes()

@@ -8,7 +8,7 @@ With --large the path loses only packets of over 1,400 bytes. The control loses 
 
 import sys
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, forbid, need, say, until
 from rig.client import DURABLE, FAST, Client, address, fast, is_refused
 from rig.cluster import Fleet, settle
 from rig.network import between, heal
@@ -63,4 +63,5 @@ heal()
 need(fleet.healthy(60), "the cluster did not become healthy again")
 failed += failures("after it")
 is_whole = until(lambda: sum(int(clients[1]("GET", tag + "gold")) for tag in (near, far)) == 1000, 20)
-finish(failed or not is_whole, f"what failed: {failed}; every chain is whole: {is_whole}")
+forbid(not is_whole, f"a chain stands in part; what failed: {failed}")
+finish_timed(failed, f"what failed: {failed}")

@@ -11,7 +11,7 @@ keys and 200 patterns hold it for 3 s too. At a gateway they hold its thread.
 import threading
 import time
 
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish_timed
 from rig.client import DURABLE, WORKER_FAST, attempt
 from rig.users import login, start_guarded
 
@@ -37,7 +37,7 @@ writer.join(10)
 cluster.healthy()
 failed = [reply for _, reply in seen if reply != "OK"]
 was_killed, rollbacks = cluster.pids("worker") != workers, cluster.status()["worldline"] - worldline
-finish(
+finish_timed(
     bool(failed or was_killed or rollbacks),
     f"GET got {str(reply)[:20]!r}; worker killed: {was_killed}; rollbacks: {rollbacks}; "
     f"{len(failed)} of a bystander's writes failed, and its slowest took {max(seen)[0]:.1f} s",

@@ -13,7 +13,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, need, no_scene, say, sys
+from rig.case import CONTROL, finish_timed, need, no_scene, say, sys
 from rig.client import DURABLE, address, monitor
 from rig.servers import Etcd
 from rig.slots import key_on
@@ -48,7 +48,7 @@ say(f"{confirmed(0)} shards confirm writes; /health gives {monitor(0, '/health')
 os.kill(fleet.pids(1, "worker")[0], signal.SIGKILL)
 time.sleep(1)
 is_healthy, rollbacks = fleet.healthy(31), len(fleet.log("rolling back, because"))
-finish(
+finish_timed(
     not is_healthy or rollbacks > 0,
     f"after one worker was killed: {rollbacks} rollbacks, healthy = {is_healthy} within 30 s, and the gateways confirm "
     f"writes on {[confirmed(node) for node in range(3)]} of {SHARDS} shards; before the kill, healthy = {before['healthy']}",

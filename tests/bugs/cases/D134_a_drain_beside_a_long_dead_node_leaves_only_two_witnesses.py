@@ -12,7 +12,7 @@ With --control the new machine takes the dead one's id.
 import shutil
 import time
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import address
 from rig.cluster import Fleet
 from rig.servers import Etcd
@@ -41,7 +41,7 @@ fleet.run("drain", 1, timeout=5)
 need(fleet.healthy() and commits(), "the cluster is not healthy with node 1 drained")
 fleet.kill(new)
 goes_on = until(commits, 35)
-finish(
+finish_timed(
     not goes_on,
     "with two of three machines running, "
     + ("every shard commits" if goes_on else f"nothing has committed for 35 s: {fleet.complaints()[-1][:110]}"),

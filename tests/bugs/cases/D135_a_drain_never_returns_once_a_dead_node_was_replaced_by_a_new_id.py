@@ -13,7 +13,7 @@ With --control the new machine takes the dead one's id.
 import shutil
 import time
 
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish_timed, need
 from rig.client import address
 from rig.cluster import Fleet
 from rig.slots import key_on
@@ -36,7 +36,7 @@ for node in (0, 1):
     need(fleet.healthy(), f"node {node} did not come back with the new config")
 
 code, output = fleet.run("drain", 1, timeout=40)
-finish(
+finish_timed(
     code is None,
     f"`drain 1` gives {output.splitlines()[-1]!r}, while status has healthy = {fleet.status()['healthy']} and the problems "
     f"{fleet.complaints()}",

@@ -10,7 +10,7 @@ is lost in its place, so that etcd is just as broken and as many nodes are gone.
 
 import time
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, need, say, until
 from rig.client import DURABLE, Client, address
 from rig.machines import Machines
 from rig.slots import keys_by_shard
@@ -45,10 +45,10 @@ else:
 began = time.time()
 time.sleep(2)
 if until(lambda: confirmed() == SHARDS, 55):
-    finish(False, f"every shard confirmed a write {time.time() - began:.0f} s after the second loss")
+    finish_timed(False, f"every shard confirmed a write {time.time() - began:.0f} s after the second loss")
 say("status:", machines.complaints()[-1])
 say("accept no-etcd:", machines.run("accept", "no-etcd", "--yes", timeout=10)[1][:90])
-finish(
+finish_timed(
     True,
     f"{time.time() - began:.0f} s after the second loss, {confirmed()} of {SHARDS} shards confirm a write, "
     f"with 7 of 9 machines and a coordinator running",

@@ -10,8 +10,8 @@ stopped before it leads again. With --control the last two are stopped only once
 
 import time
 
-from rig.case import CONTROL, finish, need, say, until
-from rig.client import durable
+from rig.case import CONTROL, finish_timed, need, say, until
+from rig.client import count_kept, durable
 from rig.machines import Machines
 from rig.slots import keys_by_shard
 
@@ -38,11 +38,11 @@ machines.switch_on(first, first + 1, leader, leader + 1)
 
 def serving() -> int:
     try:
-        return durable(first).many([("GET", key) for key in keys]).count(b"1")
+        return count_kept(durable(first).many([("GET", key) for key in keys]), b"1")
     except OSError:
         return 0
 
 
 if not until(lambda: serving() == 12, 35):
     say("status:", machines.complaints()[-1:])
-finish((count := serving()) < 12, f"with two zones of three started, {count} of 12 shards serve")
+finish_timed((count := serving()) < 12, f"with two zones of three started, {count} of 12 shards serve")

@@ -10,8 +10,8 @@ and zone 2 does not come back. With --control all six are stopped at once.
 
 import time
 
-from rig.case import CONTROL, finish, need, say, until
-from rig.client import DURABLE, Client, address
+from rig.case import CONTROL, finish_timed, need, say, until
+from rig.client import DURABLE, Client, address, count_kept
 from rig.machines import Machines
 from rig.slots import keys_by_shard
 
@@ -35,7 +35,7 @@ began = time.time()
 
 def serving():
     try:
-        return Client(DURABLE, address(0)).many([("GET", key) for key in keys]).count(b"1")
+        return count_kept(Client(DURABLE, address(0)).many([("GET", key) for key in keys]), b"1")
     except OSError:
         return 0
 
@@ -43,4 +43,4 @@ def serving():
 if not until(lambda: serving() == SHARDS, 45):
     say("status:", machines.complaints()[-1])
 count = serving()
-finish(count < SHARDS, f"{time.time() - began:.0f} s after two zones of three were started, {count} of {SHARDS} shards serve")
+finish_timed(count < SHARDS, f"{time.time() - began:.0f} s after two zones of three were started, {count} of {SHARDS} shards serve")

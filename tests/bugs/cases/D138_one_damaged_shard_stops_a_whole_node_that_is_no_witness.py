@@ -9,8 +9,8 @@ directory is lost, and it is started on its own, newest disk. With --control the
 import shutil
 import time
 
-from rig.case import CONTROL, finish, need, say, until
-from rig.client import DURABLE, Client, address
+from rig.case import CONTROL, finish_timed, need, say, until
+from rig.client import DURABLE, Client, address, count_kept
 from rig.machines import Machines
 from rig.slots import keys_by_shard
 
@@ -33,10 +33,10 @@ machines.start(node)
 
 
 def serving():
-    return Client(DURABLE, address(0)).many([("GET", keys[shard]) for shard in sound]).count(b"1")
+    return count_kept(Client(DURABLE, address(0)).many([("GET", keys[shard]) for shard in sound]), b"1")
 
 
 if not until(lambda: serving() == len(sound), 25):
     say("status of a sound shard:", machines.status()["shards"][sound[0]]["problem"])
 count = serving()
-finish(count < len(sound), f"node {node} lost only shard {damaged}, and {count} of its {len(sound)} sound shards serve")
+finish_timed(count < len(sound), f"node {node} lost only shard {damaged}, and {count} of its {len(sound)} sound shards serve")

@@ -12,7 +12,7 @@ With --control the config has `founders = 2`.
 import os
 import time
 
-from rig.case import CONTROL, finish, need, say
+from rig.case import CONTROL, finish_timed, need, say
 from rig.client import address
 from rig.cluster import Fleet
 
@@ -23,14 +23,14 @@ fleet.nodes[2] = {"address": address(2)}
 fleet.start(2)
 time.sleep(3)
 if fleet.running[2].poll() is not None:
-    finish(False, f"the third node is refused at once: {fleet.node_log(2)[-1]}")
+    finish_timed(False, f"the third node is refused at once: {fleet.node_log(2)[-1]}")
 need(fleet.healthy() and os.path.isdir(fleet.data_dir(2)), "the third node did not join")
 say("with the third node, status has the problems", fleet.complaints())
 
 fleet.stop(0)
 fleet.start(0)
 is_healthy = fleet.healthy(30)
-finish(
+finish_timed(
     not is_healthy,
     "after a restart of node 0 the cluster "
     + ("is healthy" if is_healthy else f"gives {fleet.client(1)('GET', 'gold')[:8]}, and node 0 says: {fleet.node_log(0)[-1][-130:]}"),

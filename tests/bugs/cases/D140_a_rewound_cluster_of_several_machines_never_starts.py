@@ -10,7 +10,7 @@ import os
 import time
 from pathlib import Path
 
-from rig.case import CONTROL, finish, need, say, sys, until
+from rig.case import CONTROL, finish_timed, need, say, sys, until
 from rig.client import durable
 from rig.cluster import Fleet
 from rig.disks import disk_speed
@@ -37,7 +37,7 @@ fleet.start(wrapper=[] if "--fast-disk" in sys.argv else ["env", *(f"{name}={spe
 began = time.time()
 is_healthy = fleet.healthy(70)
 read = sum(int(Path(f"/proc/{pid}/io").read_text().split()[1]) for node in range(NODES) for pid in fleet.pids(node, "worker")) // 10**6
-finish(
+finish_timed(
     not is_healthy,
     f"{time.time() - began:.0f} s after the start, with {MB} MB of data, the workers have read {read} MB, and healthy is {is_healthy}: "
     f"{fleet.complaints()[:1]}",

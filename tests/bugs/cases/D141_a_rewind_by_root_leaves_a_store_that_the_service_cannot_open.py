@@ -12,7 +12,7 @@ import os
 import shutil
 import subprocess
 
-from rig.case import BIN, CONTROL, TMP, finish, need, say
+from rig.case import BIN, CONTROL, TMP, finish_timed, need, say
 from rig.cluster import Fleet
 from rig.processes import spawn
 
@@ -52,7 +52,7 @@ done = subprocess.run(
 )
 say("rewind exits with", done.returncode, "and says:", (done.stdout + done.stderr).splitlines()[-1])
 is_healthy = start()
-finish(
+finish_timed(
     done.returncode == 0 and not is_healthy,
     "after the rewind the cluster " + ("serves" if is_healthy else f"does not start: {fleet.complaints()[0]}"),
 )

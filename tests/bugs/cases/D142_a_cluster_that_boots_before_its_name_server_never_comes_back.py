@@ -8,7 +8,7 @@ Trigger: host names in the config, each machine's own name in its /etc/hosts, an
 
 import time
 
-from rig.case import CONTROL, finish, no_scene, say, until
+from rig.case import CONTROL, finish_timed, no_scene, say, until
 from rig.client import address
 from rig.cluster import confirmed_at
 from rig.names import NamedFleet, NameServer, name_of, replace_file
@@ -39,7 +39,7 @@ def is_healthy():
 
 is_back = until(is_healthy, 45, 1)
 say(fleet.status()["problems"], len(fleet.log("is now at")), "names were found again")
-finish(
+finish_timed(
     not is_back,
     f"{time.time() - back:.0f} s after the name server was back, healthy = {is_back}, "
     f"and {confirmed_at(0, SHARDS)} of {SHARDS} shards confirm writes",

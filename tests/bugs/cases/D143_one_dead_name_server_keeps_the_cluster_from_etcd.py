@@ -12,7 +12,7 @@ It has one copy. With --two-copies every shard stops for ten seconds, and the cl
 import signal
 import time
 
-from rig.case import CONTROL, finish, need, no_scene, say, sys, until
+from rig.case import CONTROL, finish_timed, need, no_scene, say, sys, until
 from rig.client import durable
 from rig.cluster import Fleet
 from rig.names import NameServer, replace_file
@@ -45,7 +45,7 @@ waited = time.time() - paused
 is_healthy = fleet.healthy(max(0, paused + 45 - time.time()))
 need(etcd.answers(), "etcd is down")
 say(fleet.status()["problems"])
-finish(
+finish_timed(
     not is_healthy or waited > 30,
     f"{waited:.0f} s after etcd paused for 0.3 s, {confirmed()} of {SHARDS} shards confirm writes; "
     f"after {time.time() - paused:.0f} s, healthy = {is_healthy}",

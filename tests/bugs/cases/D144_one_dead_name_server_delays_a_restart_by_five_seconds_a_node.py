@@ -8,7 +8,7 @@ Trigger: host names in the config, one lost name server of two, and a node's res
 
 import time
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import address, monitor
 from rig.names import NamedFleet, NameServer, name_of, replace_file
 from rig.servers import Etcd
@@ -25,4 +25,4 @@ fleet.start(last)
 started = time.time()
 is_back = until(lambda: monitor(last, "/health")[0] == 200, 80)
 waited = time.time() - started
-finish(waited > 30, f"the restarted node of {NODES} was {'' if is_back else 'not '}healthy after {waited:.0f} s")
+finish_timed(waited > 30, f"the restarted node of {NODES} was {'' if is_back else 'not '}healthy after {waited:.0f} s")

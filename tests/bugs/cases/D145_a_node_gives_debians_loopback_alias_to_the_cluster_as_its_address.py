@@ -11,7 +11,7 @@ Trigger: no fault. The config has host names and `listen = "0.0.0.0"`, and each 
 import os
 from pathlib import Path
 
-from rig.case import CONTROL, TMP, finish, until
+from rig.case import CONTROL, TMP, finish_timed, until
 from rig.client import DURABLE, Client
 from rig.cluster import Fleet
 from rig.names import replace_file
@@ -73,11 +73,11 @@ def confirmed(node):
 
 fleet.healthy(15)
 if any(it.poll() is not None for it in fleet.running.values()) and fleet.log("127.0.1.1"):
-    finish(False, "a node refuses to start, and names the address")
+    finish_timed(False, "a node refuses to start, and names the address")
 for _ in range(2):
     serving = [confirmed(node) for node in range(3)]
 status = fleet.status()
-finish(
+finish_timed(
     min(serving) < SHARDS,
     f"the gateways confirm writes on {serving} of {SHARDS} shards; healthy = {status['healthy']}, problems = {status.get('problems')}",
 )

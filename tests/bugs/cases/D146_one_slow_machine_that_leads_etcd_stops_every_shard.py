@@ -14,7 +14,7 @@ import struct
 import subprocess
 import time
 
-from rig.case import CONTROL, TMP, finish, need, say, sys, until
+from rig.case import CONTROL, TMP, finish_timed, need, say, sys, until
 from rig.client import DURABLE, Client
 from rig.cluster import Fleet
 from rig.network import nft
@@ -107,7 +107,7 @@ status = fleet.status()
 say("status: slow =", status.get("slow"), "healthy =", status["healthy"], (status.get("problems", []) + fleet.shard_problems())[:2])
 for line in fleet.log("leading", "rolling back", "keeps pausing", "witnesses alone")[-8:]:
     say(line[:200])
-finish(
+finish_timed(
     2 * counts.count(SHARDS) < len(counts),
     f"from 30 to 60 s after one machine of five became slow, {sum(counts)} of {SHARDS * len(counts)} writes were confirmed",
 )

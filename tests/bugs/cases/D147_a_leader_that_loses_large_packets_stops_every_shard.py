@@ -7,6 +7,7 @@ Trigger: five machines, 128 shards, two copies and etcd. The leader's loses ever
 its port. With --control it loses all its packets.
 """
 
+from rig.case import finish_timed
 from rig.machines import lose_large_packets
 
-lose_large_packets(is_leader=True)
+finish_timed(*lose_large_packets(is_leader=True))

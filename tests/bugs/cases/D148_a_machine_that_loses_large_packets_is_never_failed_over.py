@@ -7,6 +7,7 @@ Trigger: five machines, 128 shards, two copies and etcd. One that does not lead 
 MTU on its port. With --control it loses all its packets.
 """
 
+from rig.case import finish_timed
 from rig.machines import lose_large_packets
 
-lose_large_packets(is_leader=False)
+finish_timed(*lose_large_packets(is_leader=False))

@@ -11,7 +11,7 @@ coordinators, and every node reaches it. With --control its packets to the coord
 import threading
 import time
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, need, say, until
 from rig.client import DURABLE, PORT, Client, address
 from rig.machines import Machines
 from rig.network import nft
@@ -46,7 +46,7 @@ for _ in range(60):
     time.sleep(0.5)
 say("status:", machines.complaints()[:1])
 bad = sum(map(bool, looks))
-finish(
+finish_timed(
     bad > len(looks) // 4,
     f"from 30 to 60 s after the cut, some shard was out of service in {bad} of {len(looks)} looks, "
     f"and {sum(looks) / len(looks):.1f} of {SHARDS} on average",

@@ -11,7 +11,7 @@ With `--spare` there are five nodes, and the same happens to the shards of the t
 
 import time
 
-from rig.case import CONTROL, finish, say, sys, too_slow
+from rig.case import CONTROL, finish_timed, no_scene, say, sys
 from rig.client import durable, fast
 from rig.disks import fleet_on_disks
 from rig.loads import Overwrites, Probe, load_keys
@@ -23,7 +23,7 @@ load_keys(fast(), KEYS, VALUE_BYTES)
 load, probe = Overwrites(fast(), KEYS, VALUE_BYTES, 20e6), Probe(durable(0))
 time.sleep(10)
 if load.errors or probe.errors or load.written_bytes < 120e6:
-    too_slow("this machine cannot carry the load even with sound disks")
+    no_scene("this machine cannot carry the load even with sound disks")
 
 if not CONTROL:
     disks[-1].limit(bytes_per_s=4e6)
@@ -35,7 +35,7 @@ while time.time() - began < 70 and len(probe.errors) < 4:
     fullest = max(fullest, *used[:-1])
     say(f"{(load.written_bytes - before) / 5e6:4.1f} MB/s; MiB on the disks: {used}; failed writes: {len(load.errors) + len(probe.errors)}")
 failed = load.errors + probe.errors
-finish(
+finish_timed(
     bool(failed),
     f"in {time.time() - began:.0f} s, {len(failed)} writes timed out, and a sound disk reached {fullest} MiB; status: "
     f"{fleet.complaints()[:2]}",

@@ -10,7 +10,7 @@ them. A disk that fails every call with an error is drained in under a second.
 
 import time
 
-from rig.case import CONTROL, finish, say
+from rig.case import CONTROL, finish_timed, forbid, say
 from rig.client import fast
 from rig.disks import fleet_on_disks
 from rig.loads import Overwrites, load_keys
@@ -27,5 +27,7 @@ time.sleep(8)
 say("status:", [line[:110] for line in fleet.complaints()[:1]])
 
 code, words = fleet.run("drain", 2, timeout=40)
-readable = sum(isinstance(reply, bytes) for reply in fast().many([("GET", f"key:{n}") for n in range(1000)]))
-finish(code != 0 or readable < 1000, f"drain: {words}; {readable} of 1000 keys can be read; status: {fleet.complaints()[:1]}")
+replies = fast().many([("GET", f"key:{n}") for n in range(1000)])
+readable = sum(isinstance(reply, bytes) for reply in replies)
+forbid(None in replies, f"{replies.count(None)} committed keys are gone")
+finish_timed(code != 0 or readable < 1000, f"drain: {words}; {readable} of 1000 keys can be read; status: {fleet.complaints()[:1]}")

@@ -11,8 +11,8 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, TMP, finish, no_scene, say
-from rig.client import durable
+from rig.case import CONTROL, TMP, finish_timed, no_scene, say
+from rig.client import count_kept, durable
 from rig.cluster import Fleet, confirmed_at
 from rig.disks import keep_full, size_of, small_disk
 from rig.slots import key_on
@@ -27,7 +27,7 @@ if not fleet.start().healthy() or confirmed_at(0, 4) != 4:
 
 def can_read():
     try:
-        return durable(0).many([("GET", key_on(shard, 4)) for shard in range(4)]) == [b"1"] * 4
+        return count_kept(durable(0).many([("GET", key_on(shard, 4)) for shard in range(4)]), b"1") == 4
     except OSError:
         return False
 
@@ -44,7 +44,7 @@ while time.time() < start + SECONDS:
 code, words = fleet.run("backup", f"{TMP}/backup", timeout=8)
 say("KiB of reserve:", reserves, fleet.status()["problems"][:1])
 filler.join()
-finish(
+finish_timed(
     last_read < SECONDS - 10 or code != 0,
     f"in {SECONDS} s of a full disk, reads last worked after {last_read:.0f} s, and a backup then {'worked' if code == 0 else 'did not'}",
 )

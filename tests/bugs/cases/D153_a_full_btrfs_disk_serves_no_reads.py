@@ -9,8 +9,8 @@ It needs mkfs.btrfs. --control uses ext4.
 import os
 import time
 
-from rig.case import CONTROL, TMP, finish, no_scene, say
-from rig.client import durable
+from rig.case import CONTROL, TMP, finish_timed, no_scene, say
+from rig.client import count_kept, durable
 from rig.cluster import Fleet, confirmed_at
 from rig.disks import keep_full, small_disk
 from rig.slots import key_on
@@ -23,7 +23,7 @@ if not fleet.start().healthy() or confirmed_at(0, SHARDS) != SHARDS:
     no_scene("the cluster did not start")
 filler, start, last_read = keep_full(f"{disk}/runaway.log", 60), time.time(), 0
 while time.time() < start + 40:
-    if durable(0).many([("GET", key_on(shard, SHARDS)) for shard in range(SHARDS)]) == [b"1"] * SHARDS:
+    if count_kept(durable(0).many([("GET", key_on(shard, SHARDS)) for shard in range(SHARDS)]), b"1") == SHARDS:
         last_read = time.time() - start
     time.sleep(0.5)
 if os.statvfs(disk).f_bavail > 256:
@@ -32,7 +32,7 @@ if os.statvfs(disk).f_bavail > 256:
 code, words = fleet.run("backup", f"{TMP}/backup", timeout=12)
 say(fleet.status()["problems"][:1])
 filler.join()
-finish(
+finish_timed(
     last_read < 35 or code != 0,
     f"in 40 s of a full disk, reads last worked after {last_read:.0f} s, and a backup then {'worked' if code == 0 else 'did not finish'}",
 )

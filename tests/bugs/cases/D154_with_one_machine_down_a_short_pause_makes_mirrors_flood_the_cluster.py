@@ -14,7 +14,7 @@ import signal
 import threading
 import time
 
-from rig.case import CONTROL, finish, no_scene, too_slow, until
+from rig.case import CONTROL, finish_timed, no_scene, until
 from rig.client import Err, durable
 from rig.cluster import Fleet, settle
 from rig.network import link_speed
@@ -60,7 +60,7 @@ time.sleep(PAUSE)
 signal_all(workers, signal.SIGCONT)
 resumed, peak = time.time(), before
 if resumed - paused > PAUSE + 0.1:
-    too_slow("the pause lasted for nearly a lease")
+    no_scene("the pause lasted for nearly a lease")
 for _ in range(60):
     time.sleep(0.2)
     peak = [max(old, fleet.workers_mib(node)) for node, old in enumerate(peak)]
@@ -68,7 +68,7 @@ for _ in range(60):
 times = [resumed, *(at for at, reply in answers if at > resumed and isinstance(reply, int)), time.time()]
 silence, errors = max(later - earlier for earlier, later in itertools.pairwise(times)), sum(isinstance(reply, Err) for _, reply in answers)
 rollbacks, growth = fleet.status()["worldline"] - worldline, max(now - then for now, then in zip(peak, before))
-finish(
+finish_timed(
     growth > 256 or errors > 0 or rollbacks > 0,
     f"after a pause of {PAUSE} s, nodes with max_memory of 256 MiB went from {before} to {peak} MiB; "
     f"the longest wait for a commit was {silence:.1f} s, with {errors} errors and {rollbacks} rollbacks",

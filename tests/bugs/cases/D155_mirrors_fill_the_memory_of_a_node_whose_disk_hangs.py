@@ -10,7 +10,7 @@ most of what the whole cluster writes, with no bound.
 import signal
 import time
 
-from rig.case import CONTROL, finish, say, sys, too_slow
+from rig.case import CONTROL, finish_timed, no_scene, say, sys
 from rig.client import fast
 from rig.disks import fleet_on_disks
 from rig.loads import Overwrites, load_keys
@@ -35,7 +35,7 @@ for turn in range(70):
         say(f"node 2 takes {seen[-1][0]} MiB, after {seen[-1][1]} MiB of writes")
 (early, written_early), (last, written) = seen[29], seen[-1]  # by then every window is full
 if written - written_early < 300:
-    too_slow("this machine cannot carry the load")
-finish(
+    no_scene("this machine cannot carry the load")
+finish_timed(
     last - early > 150, f"node 2 took {early} MiB after {written_early} MiB of overwrites, and {last} MiB after {written}, for 5 MB of data"
 )

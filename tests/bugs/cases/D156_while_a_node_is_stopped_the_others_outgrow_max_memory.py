@@ -9,7 +9,7 @@ part.
 
 import time
 
-from rig.case import CONTROL, finish, too_slow, until
+from rig.case import CONTROL, finish_timed, no_scene, until
 from rig.client import fast
 from rig.cluster import Fleet, settle
 from rig.loads import Overwrites, load_keys
@@ -30,6 +30,8 @@ if not CONTROL:
     fleet.stop(2)
 start = load.written_bytes
 if not until(lambda: load.written_bytes - start > 1200e6, 90):
-    too_slow("this machine cannot carry the load")
+    no_scene("this machine cannot carry the load")
 after = most_mib()
-finish(after > 1.5 * before + 256, f"a node took {before} MiB at first, and {after} MiB after 1.2 GB of overwrites, for 25 MB of data")
+finish_timed(
+    after > 1.5 * before + 256, f"a node took {before} MiB at first, and {after} MiB after 1.2 GB of overwrites, for 25 MB of data"
+)

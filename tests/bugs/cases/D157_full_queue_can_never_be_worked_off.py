@@ -11,7 +11,7 @@ import subprocess
 import time
 
 from rig.case import CONTROL, TMP, finish, need, no_scene, sys
-from rig.client import DURABLE, Client
+from rig.client import DURABLE, Client, answered
 from rig.cluster import Cluster
 from rig.processes import spawn
 
@@ -48,7 +48,7 @@ else:
         else:
             refused += 1
             time.sleep(0.03)
-    done = sum(client("EVAL", FINISH, 1, f"job:{job}") == 1 for job in range(added))
+    done = sum(answered(client("EVAL", FINISH, 1, f"job:{job}")) == 1 for job in range(added))
 if added == 3000:
     no_scene("the limit was not reached")
 finish(done < added, f"workers finished {done} of {added} accepted jobs, each of which would free 20 KB")

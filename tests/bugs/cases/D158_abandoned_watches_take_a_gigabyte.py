@@ -11,7 +11,7 @@ The control ends each watch with an empty transaction.
 import socket
 import time
 
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish_timed
 from rig.client import FAST, Client
 from rig.cluster import Cluster, counted_mib, start
 from rig.processes import anonymous_mib
@@ -25,7 +25,7 @@ for batch in range(2000):
 client.socket.shutdown(socket.SHUT_RDWR)
 time.sleep(5)
 after = anonymous_mib(worker)
-finish(
+finish_timed(
     after > before + 256,
     f"with no key and no client, under a limit of 32 MiB, the worker went from {before} to {after} MiB, "
     f"and counts {counted_mib(cluster):.1f}",

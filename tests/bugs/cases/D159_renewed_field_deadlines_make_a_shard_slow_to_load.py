@@ -13,7 +13,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, say, until
+from rig.case import CONTROL, finish_timed, say, until
 from rig.client import DURABLE, Client
 from rig.cluster import Cluster
 from rig.disks import size_of
@@ -48,7 +48,7 @@ def serves():
 
 is_back = until(lambda: serves() and cluster.status()["healthy"], 33)
 took = time.time() - killed_at
-finish(
+finish_timed(
     took > 30,
     f"after {count} renewals and one kill, a shard of 16 MiB "
     + (f"served again in {took:.1f} s" if is_back else f"was still out after {took:.0f} s"),

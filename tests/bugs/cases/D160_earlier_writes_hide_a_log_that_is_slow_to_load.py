@@ -13,7 +13,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, until
+from rig.case import CONTROL, finish_timed, until
 from rig.client import DURABLE, Client
 from rig.cluster import Cluster
 
@@ -57,7 +57,7 @@ def serves():
 
 is_back = until(lambda: serves() and cluster.status()["healthy"], 32)
 took = time.time() - killed_at
-finish(
+finish_timed(
     took > 30,
     f"after {count} changes of a deadline and one kill, a shard of 61 MiB "
     + (f"served again in {took:.1f} s" if is_back else f"was still out after {took:.0f} s"),

@@ -9,8 +9,8 @@ change nothing. Two of them are reads.
 With --control the name is short.
 """
 
-from rig.case import CONTROL
-from rig.loads import harm_of, judge_harm
+from rig.case import CONTROL, finish_timed
+from rig.loads import any_harm, harm_of
 
 key = "k" * (1 if CONTROL else 4 << 20) + "{tag}"
 cases = {
@@ -20,4 +20,6 @@ cases = {
     "XDEL": ([("XADD", key, 1, "a", "b")], [("XDEL", key, *[5] * 1_000_000)]),
     "SORT_RO": ([("RPUSH", "{tag}", *range(200_000)), ("RENAME", "{tag}", key)], [("SORT_RO", key, "BY", "{tag}*", "LIMIT", 0, 1)]),
 }
-judge_harm([harm_of(name, *case) for name, case in cases.items()] + [harm_of("BITFIELD_RO", *cases["BITFIELD_RO"], "rollback")])
+finish_timed(
+    *any_harm([harm_of(name, *case) for name, case in cases.items()] + [harm_of("BITFIELD_RO", *cases["BITFIELD_RO"], "rollback")])
+)

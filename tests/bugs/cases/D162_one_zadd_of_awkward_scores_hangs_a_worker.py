@@ -9,9 +9,9 @@ halfway between two doubles. It needs no data, and no right but ZADD on one key.
 With --control the score is as long, and easy to parse.
 """
 
-from rig.case import CONTROL
-from rig.loads import harm_of, judge_harm
+from rig.case import CONTROL, finish_timed
+from rig.loads import any_harm, harm_of
 
 score = "1.2345678901234567890123456e-100" if CONTROL else "7.4109846876186981626485318e-324"
 request = [("ZADD", "ladder", *[score, "ann"] * 500_000)]
-judge_harm([harm_of("ZADD", [], request)])
+finish_timed(*any_harm([harm_of("ZADD", [], request)]))

@@ -11,7 +11,7 @@ With --control nothing is watched.
 import random
 import time
 
-from rig.case import CONTROL, finish, say
+from rig.case import CONTROL, finish_timed, say
 from rig.client import DURABLE, FAST, Client, Err
 from rig.cluster import Cluster
 
@@ -43,4 +43,4 @@ def trial(mode):
 
 
 outcomes = [trial("recover"), trial("rollback")]
-finish(any(bad for bad, _ in outcomes), "; ".join(line for _, line in outcomes))
+finish_timed(any(bad for bad, _ in outcomes), "; ".join(line for _, line in outcomes))

@@ -10,7 +10,7 @@ With --control each dead id is drained, which takes it out of the count.
 
 import time
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import address
 from rig.cluster import Fleet
 from rig.servers import Etcd
@@ -37,4 +37,4 @@ fleet.kill(2)
 began = time.time()
 until(commits, 40)
 took = time.time() - began
-finish(took > 8, f"every shard committed again {took:.1f} s after one of three machines was lost")
+finish_timed(took > 8, f"every shard committed again {took:.1f} s after one of three machines was lost")

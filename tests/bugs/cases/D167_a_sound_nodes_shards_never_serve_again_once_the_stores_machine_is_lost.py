@@ -14,7 +14,8 @@ With --control the lost machine's store is saved and put back, so the rewind has
 import shutil
 import time
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, need, say, until
+from rig.client import count_kept
 from rig.cluster import Fleet
 from rig.slots import key_on
 
@@ -28,7 +29,7 @@ shutil.rmtree(fleet.data_dir(0) if CONTROL else f"{fleet.dir}/0")
 
 def serves():
     try:
-        return fleet.client(1)("GET", key) == b"saved"
+        return count_kept([fleet.client(1)("GET", key)], b"saved") == 1
     except OSError:
         return False
 
@@ -36,13 +37,13 @@ def serves():
 fleet.start(0)
 time.sleep(2)  # until the last lease has ended
 if until(serves, 8):
-    finish(False, "the sound node's shards serve")
+    finish_timed(False, "the sound node's shards serve")
 say(fleet.complaints())
 fleet.stop()
 code, words = fleet.run("rewind", "--yes")
 fleet.start()
 back = until(serves, 20)
-finish(
+finish_timed(
     not back,
     "the sound node's shards serve after the rewind"
     if back

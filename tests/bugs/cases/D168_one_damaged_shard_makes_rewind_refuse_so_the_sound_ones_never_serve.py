@@ -12,7 +12,8 @@ With --control no shard is damaged.
 
 import shutil
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, need, say, until
+from rig.client import count_kept
 from rig.cluster import Fleet
 from rig.slots import key_on
 
@@ -28,19 +29,19 @@ if not CONTROL:
 
 def serves():
     try:
-        return fleet.client(0)("GET", key_on(sound, 8)) == b"saved"
+        return count_kept([fleet.client(0)("GET", key_on(sound, 8))], b"saved") == 1
     except OSError:
         return False
 
 
 fleet.start()
 if until(serves, 8):
-    finish(False, "the sound shards serve")
+    finish_timed(False, "the sound shards serve")
 say(fleet.complaints())
 fleet.stop()
 code, words = fleet.run("rewind", "--yes")
 fleet.start()
 back = until(serves, 20)
-finish(
+finish_timed(
     not back, "the sound shards serve after the rewind" if back else f"the sound shards stay out of service, and rewind says: {words[:200]}"
 )

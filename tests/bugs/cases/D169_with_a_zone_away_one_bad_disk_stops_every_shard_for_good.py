@@ -7,7 +7,7 @@ In the control zone c's node is killed too, which is a worse fault, and every sh
 
 import time
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, need, say, until
 from rig.cluster import confirmed_at
 from rig.disks import Disk
 from rig.machines import Machines
@@ -38,4 +38,4 @@ fail_disk()
 time.sleep(2)
 serves(35)
 count = confirmed_at(0, SHARDS)
-finish(count < SHARDS, f"{count} of {SHARDS} shards confirm a write: {fleet.complaints()[:4]}")
+finish_timed(count < SHARDS, f"{count} of {SHARDS} shards confirm a write: {fleet.complaints()[:4]}")

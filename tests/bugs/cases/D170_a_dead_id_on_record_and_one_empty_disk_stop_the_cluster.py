@@ -9,7 +9,7 @@ In the control the new machine takes node 2's id.
 import shutil
 import time
 
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish_timed, need
 from rig.client import address
 from rig.cluster import Fleet, confirmed_at, settle
 
@@ -32,4 +32,4 @@ need(confirmed_at(0, SHARDS) == SHARDS, "the cluster took no writes")
 fleet.kill()
 shutil.rmtree(f"{fleet.dir}/1")
 is_healthy = fleet.start().healthy(35)
-finish(not is_healthy, f"with every node of the config running, healthy is {is_healthy}: {fleet.complaints()}")
+finish_timed(not is_healthy, f"with every node of the config running, healthy is {is_healthy}: {fleet.complaints()}")

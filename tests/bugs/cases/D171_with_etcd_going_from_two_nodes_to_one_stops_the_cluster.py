@@ -6,7 +6,7 @@ by then, nothing serves again, even after node 0 is restarted.
 In the control node 1 never ran a coordinator.
 """
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, need, say, until
 from rig.cluster import Fleet, confirmed_at, settle
 from rig.servers import Etcd
 
@@ -37,4 +37,4 @@ if not until(lambda: confirmed_at(0, SHARDS) == SHARDS, 10):
     fleet.stop(0)
     fleet.start(0).healthy(20)
 count = confirmed_at(0, SHARDS)
-finish(count < SHARDS, f"{count} of {SHARDS} shards confirm a write: {fleet.complaints()}")
+finish_timed(count < SHARDS, f"{count} of {SHARDS} shards confirm a write: {fleet.complaints()}")

@@ -10,7 +10,7 @@ With `--control` the map's key is a string.
 from contextlib import suppress
 
 import tidemark
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish_timed
 from rig.client import PORT
 from rig.cluster import start_up
 
@@ -29,7 +29,7 @@ for call in calls:
 for _ in range(3):
     with suppress(TypeError, tidemark.TidemarkError):
         session.resolve()
-finish(
+finish_timed(
     session.in_doubt or bystander.in_doubt,
     f"the batch raised {escaped!r}; in doubt after three resolves: {bool(session.in_doubt)}; the bystander: {bystander.in_doubt}",
 )

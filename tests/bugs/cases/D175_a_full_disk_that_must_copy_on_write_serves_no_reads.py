@@ -10,8 +10,8 @@ It needs mkfs.btrfs. --control makes no copy.
 import signal
 import time
 
-from rig.case import CONTROL, TMP, finish, need
-from rig.client import durable
+from rig.case import CONTROL, TMP, finish_timed, need
+from rig.client import count_kept, durable
 from rig.cluster import Fleet, confirmed_at
 from rig.disks import keep_full, small_disk
 from rig.processes import sh, signal_all
@@ -30,8 +30,8 @@ filler, start, last_read = keep_full(f"{disk}/runaway.log", 25), time.time(), 0.
 time.sleep(5)
 signal_all(processes, signal.SIGCONT)
 while time.time() < start + 20:
-    if durable(0).many([("GET", key_on(shard, SHARDS)) for shard in range(SHARDS)]) == [b"1"] * SHARDS:
+    if count_kept(durable(0).many([("GET", key_on(shard, SHARDS)) for shard in range(SHARDS)]), b"1") == SHARDS:
         last_read = time.time() - start
     time.sleep(0.5)
 filler.join()
-finish(last_read < 10, f"in 20 s of a full disk, reads last worked after {last_read:.0f} s")
+finish_timed(last_read < 10, f"in 20 s of a full disk, reads last worked after {last_read:.0f} s")

@@ -10,17 +10,16 @@ import signal
 import sys
 import time
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, need, say, until
 from rig.client import DURABLE, Client, address
 from rig.cluster import settle
-from rig.machines import Machines, go_ahead_of_other_work
+from rig.machines import Machines
 from rig.network import between
 from rig.processes import sh, signal_all
 from rig.servers import Etcd
 from rig.slots import keys_by_shard
 
 SHARDS = 128
-go_ahead_of_other_work()
 sh("ip link set lo mtu 1500")
 tuning, keys = None if CONTROL else {"relay_above": 2}, keys_by_shard(SHARDS)
 machines = Machines(6, tuning, members=(), zones=[0, 1, 2] * 2, etcd=[Etcd().start().url], shards=SHARDS, copies=2)
@@ -45,4 +44,4 @@ need(confirmed() == SHARDS, "the cluster took no writes")
 between(inside, outside, f"meta length > {0 if '--cut' in sys.argv else 1400} drop")
 recovers = until(lambda: confirmed() == SHARDS and confirmed() == SHARDS, 45)
 say(f"node {leader} led; slow = {machines.status().get('slow')};", machines.complaints()[:1])
-finish(not recovers, f"after the leader's zone began to lose packets, {confirmed()} of {SHARDS} shards came to confirm a write")
+finish_timed(not recovers, f"after the leader's zone began to lose packets, {confirmed()} of {SHARDS} shards came to confirm a write")

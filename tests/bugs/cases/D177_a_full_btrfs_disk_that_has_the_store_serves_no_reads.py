@@ -8,8 +8,8 @@ It needs mkfs.btrfs.
 
 import time
 
-from rig.case import CONTROL, TMP, finish, need, say, until
-from rig.client import durable
+from rig.case import CONTROL, TMP, finish_timed, need, say, until
+from rig.client import count_kept, durable
 from rig.cluster import Fleet, confirmed_at
 from rig.disks import keep_full, small_disk
 from rig.slots import keys_by_shard
@@ -23,7 +23,7 @@ need(fleet.start().healthy() and confirmed_at(0, SHARDS) == SHARDS, "the cluster
 
 def can_read() -> bool:
     try:
-        return durable(0).many([("GET", key) for key in keys_by_shard(SHARDS)]) == [b"1"] * SHARDS
+        return count_kept(durable(0).many([("GET", key) for key in keys_by_shard(SHARDS)]), b"1") == SHARDS
     except OSError:
         return False
 
@@ -33,4 +33,4 @@ keep_full(f"{disk}/runaway.log", 120)
 time.sleep(25)
 reads = until(can_read, 15)
 say(fleet.complaints()[:1])
-finish(not reads, f"on the full disk, reads {'work' if reads else 'have stopped'}")
+finish_timed(not reads, f"on the full disk, reads {'work' if reads else 'have stopped'}")

@@ -9,7 +9,8 @@ In the control node 0 has deleted them.
 import os
 import shutil
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, need, say, until
+from rig.client import count_kept
 from rig.cluster import Fleet, settle
 from rig.slots import key_on
 
@@ -42,7 +43,7 @@ shutil.rmtree(f"{fleet.dir}/1")
 
 def serves() -> bool:
     try:
-        return fleet.client(0)("GET", key_on(min(set(range(SHARDS)) - set(moved)), SHARDS)) == b"saved"
+        return count_kept([fleet.client(0)("GET", key_on(min(set(range(SHARDS)) - set(moved)), SHARDS))], b"saved") == 1
     except OSError:
         return False
 
@@ -54,4 +55,4 @@ need(fleet.run("rewind", "--yes")[0] == 0, "the rewind was refused")
 fleet.start()
 is_back = until(serves, 20)
 say(str(fleet.complaints()[:1])[:400])
-finish(not is_back, f"after the rewind, the sound shards {'serve' if is_back else 'stay out of service'}")
+finish_timed(not is_back, f"after the rewind, the sound shards {'serve' if is_back else 'stay out of service'}")

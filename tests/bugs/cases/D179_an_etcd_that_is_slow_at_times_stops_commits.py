@@ -8,7 +8,7 @@ import random
 import socket
 import time
 
-from rig.case import CONTROL, finish, in_background, need, say
+from rig.case import CONTROL, finish_timed, in_background, need, say
 from rig.cluster import Fleet, confirmed_at, settle
 from rig.servers import Etcd
 
@@ -44,6 +44,6 @@ while time.time() < began + 60:
 for line in fleet.log("leading", "witnesses alone", "rolling back, because")[-12:]:
     say(line[:200])
 count = len(good_seconds & set(range(25, 60)))
-finish(
+finish_timed(
     count < 28, f"writes were confirmed in {count} of the last 35 seconds, and the lead was claimed {len(fleet.log('INFO leading'))} times"
 )

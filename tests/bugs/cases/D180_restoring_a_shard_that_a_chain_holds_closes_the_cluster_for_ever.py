@@ -11,7 +11,7 @@ With --control the chains end in RPUSH.
 import time
 from functools import partial
 
-from rig.case import CONTROL, TMP, finish, in_background, need, say
+from rig.case import CONTROL, TMP, finish_timed, in_background, need, say
 from rig.client import call, durable, is_refused
 from rig.cluster import start_fleet
 from rig.slots import tags
@@ -40,4 +40,4 @@ for _ in range(8):
         break
 say("backup says:", fleet.run("backup", f"{TMP}/rest", "--without", 2, timeout=10)[1])
 reply = call(0, "GET", buyers + "gold")
-finish(code != 0 and is_refused(reply), f"the restore exits with {code}, and a read on another shard gets {reply}")
+finish_timed(code != 0 and is_refused(reply), f"the restore exits with {code}, and a read on another shard gets {reply}")

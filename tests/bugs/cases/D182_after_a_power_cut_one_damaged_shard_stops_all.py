@@ -15,7 +15,7 @@ import shutil
 import signal
 import time
 
-from rig.case import CONTROL, TMP, finish, in_background, need, say, until
+from rig.case import CONTROL, TMP, finish_timed, in_background, need, say, until
 from rig.client import durable
 from rig.cluster import start_fleet
 from rig.processes import signal_all
@@ -51,8 +51,10 @@ for attempt in range(1, 4 if CONTROL else 26):
     os.rename(f"{TMP}/aside", place)
     need(fleet.start().healthy(60), "the shard did not come back")
 else:
-    finish(False, "the other machines' shards served each time")
+    finish_timed(False, "the other machines' shards served each time")
 say(fleet.complaints()[:3])
 status, words = fleet.run("backup", f"{TMP}/backup", "--without", ",".join(map(str, fleet.shards_on(2))))
 say(words, durable(0)("GET", keys[fleet.shards_on(0)[0]]))
-finish(status != 0 and held_back(), f"after power cut {attempt}, shards {held_back()} of sound machines neither serve nor can be backed up")
+finish_timed(
+    status != 0 and held_back(), f"after power cut {attempt}, shards {held_back()} of sound machines neither serve nor can be backed up"
+)

@@ -11,8 +11,8 @@ In the control etcd keeps its data.
 import shutil
 import time
 
-from rig.case import CONTROL, TMP, finish, need, until
-from rig.client import settled
+from rig.case import CONTROL, TMP, finish, finish_timed, need, until
+from rig.client import count_kept, settled
 from rig.cluster import Fleet, settle
 from rig.servers import Etcd
 from rig.slots import keys_by_shard
@@ -35,5 +35,5 @@ status, words = fleet.run("rewind", "--yes", "--from", fleet.data_dir(2))
 if status != 0:
     finish(True, f"the rewind that status advises is refused: {words}")
 fleet.start()
-count = [settled(2, "GET", key) for key in keys].count(b"saved")
-finish(count < len(keys), f"after the rewind, {count} of {len(keys)} shards have their keys")
+count = count_kept([settled(2, "GET", key) for key in keys], b"saved")
+finish_timed(count < len(keys), f"after the rewind, {count} of {len(keys)} shards have their keys")

@@ -13,7 +13,7 @@ import time
 from functools import partial
 from itertools import count
 
-from rig.case import CONTROL, finish, in_background, until
+from rig.case import CONTROL, finish_timed, in_background, until
 from rig.client import call, durable, fast, is_refused
 from rig.disks import fleet_on_disks
 from rig.slots import tags
@@ -45,6 +45,6 @@ for _ in range(1 if CONTROL else 3):
     for player in players:
         player.join()
     if not until(lambda: call(0, "FLUSHALL") == "OK", 20):
-        finish(True, f"FLUSHALL failed for 20 s, and status says {fleet.complaints()[:1]}")
+        finish_timed(True, f"FLUSHALL failed for 20 s, and status says {fleet.complaints()[:1]}")
     fleet.healthy()
-finish(False, "FLUSHALL worked")
+finish_timed(False, "FLUSHALL worked")

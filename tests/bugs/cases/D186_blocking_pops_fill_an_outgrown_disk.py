@@ -10,7 +10,7 @@ With --control they use LPOP, and the queue drains.
 import os
 import time
 
-from rig.case import CONTROL, finish, in_background, need, too_slow, until
+from rig.case import CONTROL, finish_timed, in_background, need, no_scene, until
 from rig.client import call, fast, is_refused
 from rig.disks import fleet_on_disks, take_all_room
 
@@ -43,10 +43,10 @@ began = time.time()
 consumers = [in_background(consume) for _ in range(4)]
 while any(it.is_alive() for it in consumers) and time.time() < (taken or [began])[-1] + 10:
     if time.time() > began + 100:
-        too_slow(f"only {len(taken)} of {jobs} jobs were taken")
+        no_scene(f"only {len(taken)} of {jobs} jobs were taken")
     time.sleep(1)
 flushed, rollbacks = call(0, "FLUSHALL"), fleet.status()["worldline"] - worldline
-finish(
+finish_timed(
     is_refused(flushed) and has_problem("until a disk takes writes"),
     f"{len(taken)} of {jobs} jobs were taken; FLUSHALL gave {flushed[:8]}; {rollbacks} rollbacks; {fleet.shard_problems()[:1]}",
 )

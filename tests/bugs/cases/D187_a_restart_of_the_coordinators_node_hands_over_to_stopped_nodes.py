@@ -8,7 +8,7 @@ every shard. The coordinator's node is then stopped cleanly and started again. W
 
 import time
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, need, say, until
 from rig.cluster import confirmed_at, settle
 from rig.machines import Machines
 
@@ -35,4 +35,4 @@ serves = until(all_serve, 30)
 say(*[line.split("INFO")[1] for line in machines.log("witnesses of the store are now")[-3:]])
 waits = [it for it in machines.complaints() if "waits for witnesses" in it]
 need(serves or waits, f"it does not serve, for another reason: {machines.complaints()}")
-finish(not serves, f"{time.time() - began:.0f} s after the restart, " + ("every shard serves" if serves else waits[0]))
+finish_timed(not serves, f"{time.time() - began:.0f} s after the restart, " + ("every shard serves" if serves else waits[0]))

@@ -12,7 +12,7 @@ import sys
 import time
 from collections import Counter
 
-from rig.case import CONTROL, finish, say, too_slow
+from rig.case import CONTROL, finish_timed, no_scene, say
 from rig.client import Command, is_refused
 from rig.cluster import start_fleet
 
@@ -38,6 +38,6 @@ capped = [("XADD", "trades", "MAXLEN", "~", 1000, "*", "gold", 1)]
 if "--list" in sys.argv:
     capped = [("LPUSH", "recent", 1), ("LTRIM", "recent", 0, 99)]
 if errors_of_burst(*uncapped):
-    too_slow("even chains with no trim timed out")
+    no_scene("even chains with no trim timed out")
 errors = errors_of_burst(*(uncapped if CONTROL else capped))
-finish(errors, f"{errors.total()} of {PLAYERS} chains got an error, in worldline {fleet.status()['worldline']}")
+finish_timed(errors, f"{errors.total()} of {PLAYERS} chains got an error, in worldline {fleet.status()['worldline']}")

@@ -9,7 +9,7 @@ import signal
 import time
 from pathlib import Path
 
-from rig.case import BIN, CONTROL, TMP, finish, need, until
+from rig.case import BIN, CONTROL, TMP, finish_timed, need, until
 from rig.cluster import start_fleet
 from rig.network import heal, nft
 from rig.processes import sh, signal_all, spawn
@@ -31,6 +31,6 @@ time.sleep(10)
 heal()
 redis_server(7000)
 until(lambda: run.poll() is not None, PATIENCE)
-finish(
+finish_timed(
     run.poll() is None, f"import's exit status is {run.poll()}, and its last words: {Path(TMP, 'import.out').read_text().splitlines()[-1]}"
 )

@@ -6,7 +6,7 @@ The cluster waits for the deleted ones.
 In the control the new nodes are in the config before the rewind.
 """
 
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish_timed, need
 from rig.client import address, settled
 from rig.cluster import Fleet, settle
 
@@ -23,4 +23,4 @@ fleet.nodes |= replacements
 fleet.start()
 value = settled(2, "GET", "key", seconds=30)
 need(value == b"saved" or "node 0 has not answered" in str(fleet.complaints()), "it waits for something else")
-finish(value != b"saved", f"after the rewind the key reads as {value}, and status says {fleet.complaints()[:1]}")
+finish_timed(value != b"saved", f"after the rewind the key reads as {value}, and status says {fleet.complaints()[:1]}")

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import redis
 import rq  # type: ignore[import-not-found, unused-ignore]
-from rig.case import TMP, finish, need, too_slow, until
+from rig.case import TMP, finish_timed, need, no_scene, until
 from rig.client import DURABLE, address
 from rig.cluster import start_fleet
 from rig.network import cut_off_node_2
@@ -35,9 +35,9 @@ need(until(lambda: (DONE / "20").exists(), 60, 0.01), "no job ran")
 cut_off_node_2(fleet)
 start_worker()  # As a supervisor would.
 if not until(lambda: len(queue) == 0, 90):
-    too_slow("the queue was not worked off")
+    no_scene("the queue was not worked off")
 until(lambda: len(list(DONE.iterdir())) == JOBS, 10)
 time.sleep(1)
 exited = sum(worker.poll() is not None for worker in workers)
 unrun = [job for job in jobs if not Path(job.args[0]).exists()]
-finish(exited or unrun, f"{exited} of 8 workers exited; the queue is empty, and {len(unrun)} accepted jobs have not run")
+finish_timed(exited or unrun, f"{exited} of 8 workers exited; the queue is empty, and {len(unrun)} accepted jobs have not run")

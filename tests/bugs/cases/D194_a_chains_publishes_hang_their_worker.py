@@ -11,7 +11,7 @@ With --control the patterns are short.
 import os
 import signal
 
-from rig.case import CONTROL, finish, need, too_slow, until
+from rig.case import CONTROL, finish_timed, need, no_scene, until
 from rig.client import DURABLE, FAST, Client, ask, is_refused
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -31,12 +31,12 @@ messages = [("PUBLISH", channel, "sold")] * 58
 ann.many([("MULTI", "CHAIN"), ("DEBIT", home + "gold", 1), *copies, *messages, ("INCR", market + "gold")])
 ann.send(("EXEC",))
 if not until(lambda: watcher("GET", home + "gold") == b"999", 20, 0.005):
-    too_slow("the chain did not begin")
+    no_scene("the chain did not begin")
 long = ["*" + "?" * 500 + letter for letter in "bcdefghijklmnop"]
 prefixed = [channel[:length] + "*" + "?" * 14 + "b" for length in range(5, 1000)]
 need(isinstance(rival("PSUBSCRIBE", *(["*b"] if CONTROL else long + prefixed)), list), "no subscription")
 if not CONTROL and watcher("GET", market + "gold"):
-    too_slow("the chain ended before the subscription")
+    no_scene("the chain ended before the subscription")
 os.kill(workers[0], signal.SIGKILL)
 
 
@@ -45,4 +45,4 @@ def is_killed() -> bool:
 
 
 until(lambda: is_killed() or ask("GET", market + "gold", port=FAST) == b"1", 60)
-finish(is_killed(), f"the channel's worker {'was killed' if is_killed() else 'lives'}")
+finish_timed(is_killed(), f"the channel's worker {'was killed' if is_killed() else 'lives'}")

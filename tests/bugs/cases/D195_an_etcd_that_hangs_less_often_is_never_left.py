@@ -7,7 +7,7 @@ In the control it stays hung, which is strictly worse, and the cluster commits a
 import signal
 import time
 
-from rig.case import CONTROL, finish, in_background, need
+from rig.case import CONTROL, finish_timed, in_background, need
 from rig.cluster import Fleet, confirmed_at, settle
 from rig.servers import Etcd
 
@@ -33,6 +33,6 @@ while time.time() < began + 60:
         good_seconds.add(int(time.time() - began))
     time.sleep(0.1)
 count = len(good_seconds & set(range(35, 60)))
-finish(
+finish_timed(
     count < 13, f"writes were confirmed in {count} of the last 25 seconds, and the lead was claimed {len(fleet.log('INFO leading'))} times"
 )

@@ -10,8 +10,8 @@ writes. In the control the cluster is idle when the power goes.
 import signal
 import time
 
-from rig.case import CONTROL, TMP, finish, need, until
-from rig.client import PORT, durable, settled
+from rig.case import CONTROL, TMP, finish_timed, need, until
+from rig.client import PORT, count_kept, durable, settled
 from rig.cluster import start_fleet
 from rig.disks import copy, put_back
 from rig.network import heal, nft
@@ -54,5 +54,5 @@ for node in OLD:
     put_back(f"{TMP}/newest-{node}", fleet.data_dir(node))
 if not fleet.start().healthy(25):
     need("has an old disk" in str(fleet.complaints()), f"not healthy, for another reason: {fleet.complaints()}")
-    finish(True, f"on the newest disks, {fleet.complaints()[0][:300]}")
-finish([settled(0, "GET", key) for key in keys] != [b"confirmed"] * len(keys), "the newest disks serve again")
+    finish_timed(True, f"on the newest disks, {fleet.complaints()[0][:300]}")
+finish_timed(count_kept([settled(0, "GET", key) for key in keys], b"confirmed") < len(keys), "the newest disks serve again")

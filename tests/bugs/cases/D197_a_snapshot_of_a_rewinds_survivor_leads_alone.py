@@ -10,7 +10,7 @@ In the control the survivor's config does not go back with it.
 import shutil
 import time
 
-from rig.case import CONTROL, TMP, finish, need
+from rig.case import CONTROL, TMP, finish_timed, need
 from rig.client import address, settled
 from rig.cluster import Fleet, settle
 from rig.disks import copy, put_back
@@ -41,4 +41,4 @@ fleet.nodes = survivor | replacements
 is_healthy = fleet.start(0, 1).healthy(30)
 complaints = fleet.complaints()
 need(is_healthy or "another history" in str(complaints), f"it waits for something else: {complaints}")
-finish(not is_healthy, f"healthy: {is_healthy}; status says {complaints[:1]}")
+finish_timed(not is_healthy, f"healthy: {is_healthy}; status says {complaints[:1]}")

@@ -8,7 +8,7 @@ With --control the values have 10 bytes.
 import subprocess
 import time
 
-from rig.case import CONTROL, finish, in_background, need, until
+from rig.case import CONTROL, finish_timed, in_background, need, until
 from rig.client import CLUSTER_DURABLE, address
 from rig.cluster import settle, start_fleet
 from rig.processes import spawn
@@ -17,8 +17,7 @@ from rig.slots import keys_by_shard
 APP = """
 const [, host, port, key, size] = process.argv, client = new (require("ioredis").Cluster)([{ host, port }]).on("error", () => {});
 process.stdout.on("error", () => process.exit());
-const report = (sent) => (error) => console.log(Date.now() - sent > 2000 ? "late" : error.message);
-setInterval(() => client.set(key, "x".repeat(size)).then(console.log, report(Date.now())), 20);
+setInterval(() => client.set(key, "x".repeat(size)).then(console.log, (error) => console.log(error.message)), 20);
 """
 
 fleet = start_fleet(3, 3)
@@ -30,6 +29,5 @@ need(until(lambda: replies.count("OK") > 20, 20), "the client did not write")
 need(fleet.run("drain", 2)[0] == 0, "the drain failed")
 time.sleep(20)
 need(fleet.healthy(), "the cluster is not healthy")
-# A busy machine can cause timeouts, and put a worker out of touch.
 refused = [reply for reply in replies[-200:] if reply.startswith("INDOUBT")]
-finish(len(refused) > 100, f"20 s after the drain, {len(refused)} of the last 200 writes were refused: {refused[-1:]}")
+finish_timed(len(refused) > 100, f"20 s after the drain, {len(refused)} of the last 200 writes were refused: {refused[-1:]}")

@@ -8,7 +8,7 @@ Trigger: the node is stopped while the client writes, and rests for 0.6 s after 
 import time
 
 import redis
-from rig.case import CONTROL, finish, too_slow
+from rig.case import CONTROL, finish_timed
 from rig.client import DURABLE
 from rig.cluster import start_up
 
@@ -21,9 +21,7 @@ while True:
     try:
         client.set("k", value)
     except redis.ConnectionError:
-        finish(False, "the connection closed with no refusal")
+        finish_timed(False, "the connection closed with no refusal")
     except redis.ResponseError as error:
-        if (waited := time.monotonic() - sent) > 2:
-            too_slow("a write timed out")
-        finish(True, f"after {waited:.1f} s a write got {error}")
+        finish_timed(True, f"after {time.monotonic() - sent:.1f} s a write got {error}")
     time.sleep(0.6)

@@ -7,7 +7,7 @@ Trigger: the node is stopped and started while the server broadcasts every 100 m
 import time
 from pathlib import Path
 
-from rig.case import CONTROL, TMP, finish, need, too_slow, until
+from rig.case import CONTROL, TMP, finish_timed, need, until
 from rig.client import DURABLE, Client
 from rig.cluster import start, start_up
 from rig.processes import spawn
@@ -15,10 +15,7 @@ from rig.processes import spawn
 APP = """
 const Redis = require("ioredis"), { Server } = require("socket.io"), { createAdapter } = require("@socket.io/redis-adapter");
 const connect = () => new Redis({ port: Number(process.argv[1]), db: 1 }).on("error", () => {});
-const publisher = connect(), publish = publisher.publish.bind(publisher);
-const noteIfLate = (sent) => (error) => (Date.now() - sent > 2000 && console.log("timed out"), Promise.reject(error));
-publisher.publish = (...args) => publish(...args).catch(noteIfLate(Date.now()));
-const server = new Server({ adapter: createAdapter(publisher, connect()) });
+const server = new Server({ adapter: createAdapter(connect(), connect()) });
 setInterval(() => server.emit("news", "x".repeat(process.argv[2])), 100);
 """
 
@@ -30,8 +27,6 @@ cluster.stop()
 start(cluster)
 has_exited = until(lambda: app.poll() is not None, 3)
 output = Path(f"{TMP}/app.out").read_text()
-if "timed out" in output or "MaxRetriesPerRequestError" in output:
-    too_slow("a broadcast timed out, or the restart outlasted the library's retries")
 why = [line.strip() for line in output.splitlines() if "INDOUBT" in line][:1]
 need(why or not has_exited, "the socket.io server exited for another reason")
-finish(has_exited, f"the socket.io server exited: {why}" if has_exited else "the socket.io server lives")
+finish_timed(has_exited, f"the socket.io server exited: {why}" if has_exited else "the socket.io server lives")

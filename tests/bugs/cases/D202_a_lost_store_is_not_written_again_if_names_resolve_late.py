@@ -10,7 +10,7 @@ It starts first, before the others' names resolve. With --control they resolve f
 import shutil
 from pathlib import Path
 
-from rig.case import CONTROL, TMP, finish, need, until
+from rig.case import CONTROL, TMP, finish_timed, need, until
 from rig.client import address, settled
 from rig.cluster import Fleet
 from rig.names import name_of, replace_file
@@ -42,4 +42,4 @@ fleet.start(1, 2, wrapper=WITHOUT_INIT)
 need(until(lambda: fleet.healthy(0) or fleet.log(REFUSAL), 60), "the cluster neither started nor said why")
 is_healthy, complaints = fleet.healthy(30), fleet.complaints()
 need(is_healthy or any(REFUSAL in it for it in complaints), f"it waits for something else: {complaints}")
-finish(not is_healthy, f"with every node running, status says {complaints or 'healthy'}")
+finish_timed(not is_healthy, f"with every node running, status says {complaints or 'healthy'}")

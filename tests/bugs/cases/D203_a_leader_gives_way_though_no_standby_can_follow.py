@@ -6,30 +6,24 @@ committing, until the leader gives way to standbys that cannot claim the lead. I
 
 import time
 
-from rig.case import CONTROL, finish, need, say, until
+from rig.case import CONTROL, finish_timed, need, say, until
 from rig.cluster import confirmed_at, settle
-from rig.machines import Machines, go_ahead_of_other_work, need_sound
+from rig.machines import Machines
 from rig.network import between
 from rig.processes import sh
 from rig.servers import Etcd
-from rig.stalls import Stalls
 
 SHARDS = 32
-go_ahead_of_other_work()
 sh("ip link set lo mtu 1500")
 machines = Machines(3, members=(), etcd=[Etcd().start().url], shards=SHARDS, copies=2, workers=4)
 settle(machines.start())
 leader = machines.status()["leader"]
 one, other = {0, 1, 2} - {leader}
 need(confirmed_at(one, SHARDS) == SHARDS, "the cluster took no writes")
-stalls = Stalls(machines.processes(0, 1, 2))
 between([leader], [one, other], "meta length > 1400 drop")
 if not CONTROL:
     between([one], [other], "meta length > 1400 drop")
 time.sleep(15)
 serves = until(lambda: isinstance(machines.client(one)("INCR", "small"), int), 20)
 say(machines.log("no longer leading", "waits for witnesses")[:2])
-stalls.stop()
-if not serves:
-    need_sound(stalls)
-finish(not serves, f"node {leader} led, now {machines.status().get('leader')} does, and a small write is confirmed: {serves}")
+finish_timed(not serves, f"node {leader} led, now {machines.status().get('leader')} does, and a small write is confirmed: {serves}")

@@ -6,15 +6,14 @@ In the control node 4 does.
 
 import time
 
-from rig.case import CONTROL, finish, in_background, until
+from rig.case import CONTROL, finish_timed, in_background, until
 from rig.cluster import settle
-from rig.machines import Machines, go_ahead_of_other_work
+from rig.machines import Machines
 from rig.network import between
 from rig.processes import sh
 from rig.slots import keys_by_shard
 
 SHARDS = 10
-go_ahead_of_other_work()
 sh("ip link set lo mtu 1500")
 machines, sick = Machines(5, members=(), shards=SHARDS, copies=2), 4 if CONTROL else 0
 settle(machines.start())
@@ -32,7 +31,7 @@ for key, shard in zip(keys_by_shard(SHARDS), machines.status()["shards"], strict
 between([sick], set(range(5)) - {sick}, "meta length > 1400 drop")
 began = time.time()
 is_out = until(lambda: machines.status().get("slow") == [sick] and not machines.shards_on(sick), 40, 1)
-finish(
+finish_timed(
     not is_out,
     f"{time.time() - began:.0f} s after node {sick} began to lose large packets, status has slow = {machines.status().get('slow')}, "
     f"and that node owns shards {machines.shards_on(sick)}",

@@ -9,7 +9,7 @@ They stop, its etcd is put back too, and all but node 3 start.
 In the control node 3 starts too.
 """
 
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish_timed, need
 from rig.client import settled
 from rig.histories import Histories
 
@@ -33,4 +33,4 @@ fleet.start(*(fleet.nodes if CONTROL else (0, 1, 2, 4)))
 value = settled(0, "GET", "key", seconds=35)
 is_blamed = "Node 3 has shown commits" in str(fleet.complaints())
 need(is_blamed or value == b"confirmed", f"the cluster waits for something else: {fleet.complaints()}")
-finish(is_blamed, f"every disk and etcd are of one history, and a read gives {value}")
+finish_timed(is_blamed, f"every disk and etcd are of one history, and a read gives {value}")

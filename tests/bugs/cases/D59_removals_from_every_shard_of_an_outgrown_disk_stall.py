@@ -10,7 +10,7 @@ at a time from each in turn, by `SREM`, `SPOP` and `ZPOPMIN`.
 import time
 from collections import deque
 
-from rig.case import CONTROL, TMP, finish, need
+from rig.case import CONTROL, TMP, finish_timed, need
 from rig.client import Client, fast
 from rig.cluster import Fleet
 from rig.disks import Disk
@@ -49,4 +49,4 @@ def stall(removal: str) -> str | None:
 
 
 stalls = [why for removal in ("SREM", "SPOP", "ZPOPMIN") if (why := stall(removal))]
-finish(bool(stalls), "; ".join(stalls) or "every removal ran, and writes resumed")
+finish_timed(bool(stalls), "; ".join(stalls) or "every removal ran, and writes resumed")

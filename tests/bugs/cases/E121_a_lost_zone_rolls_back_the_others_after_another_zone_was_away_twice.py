@@ -12,7 +12,7 @@ import random
 import threading
 import time
 
-from rig.case import finish
+from rig.case import finish_timed
 from rig.client import PORT, Client, Err
 from rig.machines import zones_after_pauses
 
@@ -38,7 +38,7 @@ time.sleep(1.5)
 fleet.switch_off(1, 4)
 time.sleep(3)
 is_over.set()
-finish(
+finish_timed(
     bool(told),
     f"{len(told)} of 8 sessions that never used the lost zone lost work. The cluster was healthy, "
     f"with slow = {before['slow']} and {len(before['unspread_shards'])} unspread shards",

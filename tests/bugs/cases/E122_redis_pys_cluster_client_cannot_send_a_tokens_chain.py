@@ -9,7 +9,7 @@ Trigger: `SESSION DO token CHAIN ...` as docs/clients.md gives it, or TRANSACTIO
 """
 
 import redis
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish_timed
 from rig.client import CLUSTER_FAST, FAST, Client, address
 from rig.cluster import start_fleet
 from rig.slots import key_at, slots, workers
@@ -29,4 +29,4 @@ for key in [key_at(ranges, worker, "gold:") for worker in workers(ranges)]:
             client.execute_command("SESSION", "DO", Client(FAST, address(0))("SESSION", "NEW"), *(("INCR", key) if CONTROL else command))
         except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
             failures.append(f"{command[0]}: {error}")
-finish(bool(failures), f"{len(failures)} of {calls} calls failed on a healthy cluster {sorted(set(failures))}")
+finish_timed(bool(failures), f"{len(failures)} of {calls} calls failed on a healthy cluster {sorted(set(failures))}")

@@ -13,7 +13,7 @@ import signal
 import threading
 import time
 
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish_timed
 from rig.client import FAST, Client
 from rig.cluster import Cluster
 
@@ -30,4 +30,4 @@ assert client("SET", "inventory", "x" * (20 if CONTROL else 2000)) == "OK"
 time.sleep(0.2)
 began, reply = time.time(), client("WAITAOF", 1, 0, 0)
 resume.cancel()
-finish(reply != [1, 1], f"a lone WAITAOF 1 0 0 gave {reply} after {time.time() - began:.1f} s, in a stall of 8 s")
+finish_timed(reply != [1, 1], f"a lone WAITAOF 1 0 0 gave {reply} after {time.time() - began:.1f} s, in a stall of 8 s")

@@ -8,7 +8,7 @@ on a tenth as many.
 
 import time
 
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish_timed
 from rig.client import FAST, Client
 from rig.cluster import Cluster, start
 
@@ -25,4 +25,6 @@ for trial in range(5):
     producer("RPUSH", f"jobs:for:the:game:servers:{trial}", "job")
     time.sleep(0.3)
     passed += producer("LPOP", f"jobs:for:the:game:servers:{trial}") == b"job"
-finish(passed >= 3, f"a job was still there for a later LPOP, 300 ms after its push and with a client waiting, in {passed} of 5 trials")
+finish_timed(
+    passed >= 3, f"a job was still there for a later LPOP, 300 ms after its push and with a client waiting, in {passed} of 5 trials"
+)

@@ -8,7 +8,7 @@ This sends the library's commands. With --control the SELECT is left out.
 """
 
 from rig.case import CONTROL, finish
-from rig.client import DURABLE, Client, Err
+from rig.client import DURABLE, Client, Err, answered
 from rig.cluster import start_up
 
 start_up()
@@ -18,5 +18,5 @@ for database in (0, 1):
     client("SELECT", database)
     select = [] if CONTROL else [["SELECT", database]]
     script = ["EVAL", "return redis.call('DECRBY', KEYS[1], 30)", 1, "{trade}ann"]
-    seen[database] = client.many([["MULTI"], script, *select, ["INCRBY", "{trade}bob", 30], ["EXEC"]])[-1]
+    seen[database] = answered(client.many([["MULTI"], script, *select, ["INCRBY", "{trade}bob", 30], ["EXEC"]])[-1])
 finish(any(isinstance(reply, Err) for reply in seen.values()), f"by database, EXEC gave {seen}")

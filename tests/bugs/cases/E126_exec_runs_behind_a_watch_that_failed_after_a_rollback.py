@@ -11,7 +11,7 @@ import signal
 import time
 
 from rig.case import CONTROL, finish, need, say
-from rig.client import DURABLE, FAST, Client, Err
+from rig.client import DURABLE, FAST, Client, Err, answered
 from rig.cluster import Cluster
 from rig.disks import small_disk, take_all_room
 from rig.slots import key_on
@@ -37,5 +37,5 @@ say("WATCH:", watch, "; rollbacks:", cluster.status()["worldline"] - before)
 need(isinstance(watch, Err), "the WATCH was not refused")
 need(cluster.healthy(), "the cluster did not heal")
 replies = client.many([("MULTI",), ("SET", key, "new"), ("EXEC",)])
-value = Client(DURABLE)("GET", key)
+value = answered(Client(DURABLE)("GET", key))
 finish(value != b"old", f"WATCH got {watch.split()[0]}, EXEC then gave {replies[-1]}, and the key is {value}")

@@ -10,7 +10,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, no_scene
+from rig.case import CONTROL, finish_timed, no_scene
 from rig.client import DURABLE, Client, Err
 from rig.cluster import Cluster, start
 from rig.slots import tags
@@ -31,4 +31,4 @@ reply = [client.read() for _ in range(3)][-1]
 cluster.healthy()
 if "kept=0 " not in str(player("SESSION", "INFO")) or isinstance(reply, Err):
     no_scene(f"the rollback did not take the transaction: {reply}")
-finish(reply is None, f"the watched key never changed, EXEC gave {reply}, and the counter is {client('GET', near + 'sold')}")
+finish_timed(reply is None, f"the watched key never changed, EXEC gave {reply}, and the counter is {client('GET', near + 'sold')}")

@@ -8,7 +8,7 @@ Trigger: calling it, with default settings. No fault. The same call works on Val
 """
 
 import redis
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish_timed
 from rig.client import CLUSTER_FAST, address
 from rig.cluster import start_fleet
 
@@ -17,5 +17,5 @@ client = redis.RedisCluster(address(0), CLUSTER_FAST)
 try:
     reply = (client.spublish if CONTROL else client.publish)("lobby", "hello")
 except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
-    finish(True, "publish raised: " + str(error).splitlines()[0])
-finish(False, f"it returned {reply}")
+    finish_timed(True, "publish raised: " + str(error).splitlines()[0])
+finish_timed(False, f"it returned {reply}")

@@ -14,7 +14,7 @@ import time
 import redis
 import tidemark
 import tidemark.asyncio
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish_timed, need
 from rig.client import PORT
 from rig.cluster import Cluster
 
@@ -37,7 +37,7 @@ async def main():
 
 
 waited, outcome, took = asyncio.run(main())
-finish(
+finish_timed(
     waited > 3 or outcome == "InDoubtError",
     f"another player's new session took {waited:.1f} s, and xread gave {outcome} after {took:.0f} s",
 )

@@ -11,7 +11,7 @@ import subprocess
 import time
 
 import tidemark
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import PORT, address, durable
 from rig.cluster import start_fleet
 from rig.network import silence
@@ -31,4 +31,4 @@ need(until(lambda: all(isinstance(it, int) for it in durable(0).many([("INCR", k
 began = time.time()
 session.set(key, "x" * size)
 took = time.time() - began
-finish(took > 5, f"with every shard serving again, a SET of {size} bytes took {took:.1f} s")
+finish_timed(took > 5, f"with every shard serving again, a SET of {size} bytes took {took:.1f} s")

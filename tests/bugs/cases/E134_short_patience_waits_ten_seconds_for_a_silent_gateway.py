@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import tidemark
 import tidemark.asyncio
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import PORT, address, durable
 from rig.cluster import start_fleet
 from rig.network import silence
@@ -77,7 +77,7 @@ need(
 )
 go.set()
 took = {name: call.result(60) for name, call in calls.items()}
-finish(
+finish_timed(
     max(took.values()) > 5,
     f"with a patience of {PATIENCE} s and two sound gateways, a chain took "
     + ", ".join(f"{it:.1f} s in {name}" for name, it in took.items()),

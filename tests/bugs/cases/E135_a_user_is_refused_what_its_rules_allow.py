@@ -9,7 +9,7 @@ Trigger: `+xgroup|create` and a script that calls it; `SORT own STORE own`; `SOR
 """
 
 from rig.case import CONTROL, finish, no_scene
-from rig.client import DURABLE, is_refused
+from rig.client import DURABLE, answered, is_refused
 from rig.users import login, start_guarded
 
 users = {"queue": "~* +eval +set +xgroup|create", "own": "~{a}* +@all", "reader": "%R~* +@read"}
@@ -25,5 +25,5 @@ cases = [
     ("own", ["GEORADIUSBYMEMBER", "{a}map", "store", "1", "km"]),
     ("reader", ["SORT_RO", "{a}l", "BY", "{a}w*"]),
 ]
-refused = [command[0] for user, command in cases if is_refused(login(user, "p")(*command))]
+refused = [command[0] for user, command in cases if is_refused(answered(login(user, "p")(*command)))]
 finish(bool(refused), f"{len(refused)} of {len(cases)} allowed commands were refused: {refused}")

@@ -8,7 +8,7 @@ Trigger: plain use. The source holds sessions or a cache, with deadlines that ar
 With --control the same keys have deadlines a day later.
 """
 
-from rig.case import CONTROL, finish, need, say
+from rig.case import CONTROL, finish_timed, need, say
 from rig.cluster import Fleet
 from rig.servers import redis_server
 
@@ -30,6 +30,6 @@ for _ in range(TRIES):
     say("import --overwrite exits with", code, output.splitlines()[-1 if code else 0][:150])
     need(code == 0 or "not verified" in output, "it failed for another reason")
     refusals += code != 0
-finish(
+finish_timed(
     refusals > 0, f"with no client at the source, {refusals} of {TRIES} runs of `import --overwrite` ended with `the copy is not verified`"
 )

@@ -12,7 +12,7 @@ import re
 import time
 from pathlib import Path
 
-from rig.case import BIN, CONTROL, TMP, finish, need, too_slow
+from rig.case import BIN, CONTROL, TMP, finish_timed, need
 from rig.client import Client
 from rig.cluster import Fleet
 from rig.processes import spawn
@@ -60,7 +60,5 @@ def calls(commands: str) -> int:
 
 for number in 1, 2, 3:
     if failure := failure_of_import():
-        if re.search("TRYAGAIN|INDOUBT", Path(OUTPUT).read_text()):
-            too_slow(f"the target timed out: {failure}")
-        finish(True, f"import {number} of 3 failed: {failure}")
-finish(False, "3 of 3 imports succeeded")
+        finish_timed(True, f"import {number} of 3 failed: {failure}")
+finish_timed(False, "3 of 3 imports succeeded")

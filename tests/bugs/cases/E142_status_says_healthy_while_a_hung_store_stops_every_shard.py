@@ -10,7 +10,7 @@ No lease is renewed, so every read and write of every shard times out. For as lo
 
 import time
 
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish_timed, need
 from rig.client import Err, durable, fast, monitor
 from rig.cluster import Fleet, settle
 from rig.disks import Disk
@@ -32,7 +32,7 @@ replies = fast(1).many([("GET", tag_for(shard, 12)) for shard in range(12)])
 refused, is_healthy = sum(isinstance(reply, Err) for reply in replies), fleet.status()["healthy"]
 metrics = need(monitor(0, "/metrics")[1], "node 0 gave no metrics")
 shown = [line for line in metrics.splitlines() if line.startswith(("tidemark_healthy", "tidemark_leader"))]
-finish(
+finish_timed(
     refused > 0 and (is_healthy or "tidemark_healthy 1" in shown),
     f"{refused} of 12 shards refused a read; status says {fleet.run('status')[1].splitlines()[0]!r}; metrics: {shown}; warnings logged: "
     f"{len(fleet.log('WARN', 'ERROR'))}",

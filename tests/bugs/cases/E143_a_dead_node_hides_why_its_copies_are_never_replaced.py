@@ -8,7 +8,7 @@ is down": never that node 3 has failed, nor "mend the disk or add a node". In th
 import os
 import time
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import DURABLE, Client, address
 from rig.cluster import Fleet
 from rig.disks import small_disk, take_all_room
@@ -42,4 +42,4 @@ def is_fair():
 
 
 is_hidden = not until(is_fair, 22, 0.5)
-finish(is_hidden, f"node 3's disk {'has room' if CONTROL else 'is full'}, and status says {told()}")
+finish_timed(is_hidden, f"node 3's disk {'has room' if CONTROL else 'is full'}, and status says {told()}")

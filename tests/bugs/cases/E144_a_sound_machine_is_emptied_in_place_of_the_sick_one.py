@@ -10,13 +10,11 @@ of its packets. With --control it is node 4 that is stopped.
 import shutil
 import time
 
-from rig.case import CONTROL, finish, need, no_scene, say, until
-from rig.machines import Machines, go_ahead_of_other_work, need_sound
+from rig.case import CONTROL, finish_timed, need, no_scene, say, until
+from rig.machines import Machines
 from rig.network import heal, lose_packets
 from rig.servers import Etcd
-from rig.stalls import Stalls
 
-go_ahead_of_other_work()
 etcd = Etcd().start()
 for trial in range(2 if CONTROL else 5):
     machines = Machines(5, members=(), etcd=[etcd.url], name=f"trial-{trial}", shards=10, copies=2).start()
@@ -28,7 +26,6 @@ for trial in range(2 if CONTROL else 5):
         return (shards := machines.status()["shards"]) and all(not it["problem"] and stopped not in it["copies"] for it in shards)
 
     need(until(is_mended, 30), "the stopped node's copies were not made again")
-    others = Stalls(machines.processes(0, 2, 3, 4))
     lose_packets(1, 5, 15)
     began = time.time()
 
@@ -39,11 +36,9 @@ for trial in range(2 if CONTROL else 5):
         return (status := machines.status()).get("slow") == [1] and owned(status, 1) == 0
 
     is_found = until(is_out, 30, 1)
-    others.stop()
     if not is_found:
-        need_sound(others)
         status = until(lambda: (it := machines.status())["shards"] and it, 5) or no_scene("no coordinator answers")
-        finish(
+        finish_timed(
             True,
             f"30 s after node 1 began to lose packets, status has slow = {status['slow']}; node 1 owns {owned(status, 1)} of 10 shards, "
             f"and node 0 owns {owned(status, 0)}",
@@ -52,4 +47,4 @@ for trial in range(2 if CONTROL else 5):
     machines.kill()
     heal()
     shutil.rmtree(machines.dir)
-finish(False, "the sick machine was named and emptied each time")
+finish_timed(False, "the sick machine was named and emptied each time")

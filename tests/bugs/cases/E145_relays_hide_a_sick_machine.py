@@ -9,19 +9,16 @@ here the setting is lowered. Node 1 loses 15% of its packets. With --control the
 
 import time
 
-from rig.case import CONTROL, finish, need, until
-from rig.machines import Machines, go_ahead_of_other_work, need_sound
+from rig.case import CONTROL, finish_timed, need, until
+from rig.machines import Machines
 from rig.network import lose_packets
 from rig.servers import Etcd
-from rig.stalls import Stalls
 
-go_ahead_of_other_work()
 machines = Machines(
     3, {"relay_above": 128 if CONTROL else 4}, members=(), etcd=[Etcd().start().url], shards=18, copies=2, workers=3
 ).start()
 need(machines.healthy(40), "the cluster did not start")
 sick = 1
-others = Stalls(machines.processes(0, 2))
 lose_packets(sick, 3, 15)
 began = time.time()
 
@@ -35,10 +32,7 @@ def is_out():
 
 
 is_found, status = until(is_out, 40, 1), machines.status()
-others.stop()
-if not is_found:
-    need_sound(others)
-finish(
+finish_timed(
     not is_found,
     f"{time.time() - began:.0f} s after node {sick} began to lose packets, status has slow = {status.get('slow')}, "
     f"and it owns {owned(status)} of 18 shards",

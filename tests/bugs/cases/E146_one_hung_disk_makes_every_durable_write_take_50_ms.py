@@ -3,16 +3,14 @@
 Trigger: of three nodes, one's disk hangs. It is not the coordinator's. After about a thousand commits of any one shard, every write on
 the durable port, and every wait, takes 50 ms instead of one or two, on all shards, for minutes.
 
-`--control` leaves the disk alone. If the machine was short of processors while the writes were slow, there is no verdict.
+`--control` leaves the disk alone.
 """
 
-import os
 import time
 
-from rig.case import CONTROL, finish, say, too_slow
+from rig.case import CONTROL, finish_timed, no_scene, say
 from rig.client import durable
 from rig.disks import fleet_on_disks
-from rig.no_fault import NoFault
 
 
 def median_ms(client, seconds):
@@ -27,15 +25,11 @@ fleet, disks = fleet_on_disks(3, 64, shards=12, copies=2)
 client = durable(0)
 before = median_ms(client, 4)
 if before > 8:
-    too_slow(f"this machine takes {before:.1f} ms even with sound disks")
+    no_scene(f"this machine takes {before:.1f} ms even with sound disks")
 if not CONTROL:
     disks[2].freeze()
-no_fault = NoFault([os.getpid(), *fleet.processes(0, 1)])
 for _ in range(6):
     after = median_ms(client, 5)
     say(f"{after:.1f} ms")
-ended, limit = time.monotonic(), max(25, 4 * before)
-no_fault.stop()
-if after > limit:
-    no_fault.need_before(ended, 5, slack=2.5 * (1 - before / limit))  # To slow half of the writes is enough.
-finish(after > limit, f"a durable write took {before:.1f} ms at first, and {after:.1f} ms half a minute later")
+limit = max(25, 4 * before)
+finish_timed(after > limit, f"a durable write took {before:.1f} ms at first, and {after:.1f} ms half a minute later")

@@ -5,21 +5,20 @@ Trigger: no fault. Five nodes have sound disks of 125 MB/s. One client overwrite
 commits within a second. In half a minute the leader has condemned a copy on every node. It moves the copies to and fro, shuns every
 node, and tells the operator to "mend the disk or add a node".
 
-`--control` writes 15 MB instead. A copy is late after a second, so if the machine stalls a node for half of that, there is no verdict.
+`--control` writes 15 MB instead.
 """
 
 import os
 import time
 
-from rig.case import CONTROL, finish, in_background, too_slow, until
+from rig.case import CONTROL, finish_timed, in_background, no_scene, until
 from rig.client import durable
 from rig.disks import fleet_on_disks
-from rig.stalls import Stalls
 
 fleet, disks = fleet_on_disks(5, 300, shards=10, copies=2)
 for disk in disks:
     disk.limit(bytes_per_s=125e6)
-times, stalls = [], Stalls(fleet.processes(*fleet.nodes))
+times = []
 
 
 def overwrite():
@@ -39,12 +38,9 @@ def condemned():
 
 until(lambda: len(condemned()) == 5, 35, 1)
 nodes = condemned()
-stalls.stop()
 if len(times) < 10 or max(times) > 3:
-    too_slow("this machine cannot carry the load")
-if nodes and (lost := stalls.longest_within(1)) >= 0.5:
-    too_slow(f"a thread waited for a processor for {lost:.2f} s of one second")
-finish(
+    no_scene("this machine cannot carry the load")
+finish_timed(
     bool(nodes),
     f"copies were condemned on {len(nodes)} of 5 sound disks, and the slowest of {len(times)} writes took {max(times):.2f} s",
 )

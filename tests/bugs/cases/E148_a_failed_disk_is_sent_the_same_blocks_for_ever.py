@@ -10,7 +10,7 @@ links it filled both sound nodes' links, and the cluster took 19 MB/s of writes 
 import time
 from pathlib import Path
 
-from rig.case import CONTROL, finish, too_slow, until
+from rig.case import CONTROL, finish_timed, no_scene, until
 from rig.client import fast
 from rig.disks import fleet_on_disks
 from rig.loads import Overwrites, load_keys
@@ -26,10 +26,10 @@ if not CONTROL:
     disks[2].cut_power()
 load = Overwrites(fast(), 5000, 5000, 25e6)
 if not until(lambda: load.written_bytes > 400e6, 70):
-    too_slow("this machine cannot carry the load")
+    no_scene("this machine cannot carry the load")
 load.stop()
 time.sleep(10)
 before = sent_bytes()
 time.sleep(10)
 rate = (sent_bytes() - before) / 10e6
-finish(rate > 20, f"from 10 to 20 s after the last write, the idle nodes sent each other {rate:.1f} MB/s")
+finish_timed(rate > 20, f"from 10 to 20 s after the last write, the idle nodes sent each other {rate:.1f} MB/s")

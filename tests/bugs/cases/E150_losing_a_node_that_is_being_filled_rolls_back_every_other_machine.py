@@ -10,8 +10,8 @@ Nothing else fails. Twenty of the players use only shards that never leave the o
 import random
 import time
 
-from rig.case import BEGAN, CONTROL, finish, no_scene, say, until
-from rig.cluster import Fleet, Survivors, settle
+from rig.case import BEGAN, CONTROL, finish_timed, no_scene, say, until
+from rig.cluster import Fleet, settle
 from rig.loads import Players
 
 SHARDS, TRIALS = 128, 3 if CONTROL else 8
@@ -24,7 +24,7 @@ for trial in range(TRIALS):
     if fleet.run("drain", 3, timeout=60)[0] != 0:
         no_scene("the drain failed")
     settle(fleet)
-    before, survivors = fleet.status()["worldline"], Survivors(fleet, 3)
+    before = fleet.status()["worldline"]
     roamers = Players(24, range(SHARDS), SHARDS, [0, 1, 2], 0.002)
     bystanders = Players(20, [shard for shard in range(SHARDS) if shard not in own], SHARDS, [0, 1, 2])
     time.sleep(0.5)
@@ -42,7 +42,6 @@ for trial in range(TRIALS):
     time.sleep(1.5)
     roamers.stop()
     bystanders.stop()
-    survivors.stop()
     wide = [loss for loss in roamers.losses + bystanders.losses if len(set(loss)) > 1]
     report.append(len(wide))
     say(
@@ -50,11 +49,10 @@ for trial in range(TRIALS):
         f"{len(bystanders.losses)} of 20 never used node 3's shards and lost work"
     )
     if wide:
-        survivors.need_prompt()
         break
     fleet.start(3)
     until(lambda: len(fleet.shards_on(3)) >= len(own), 30)
     settle(fleet)
 for line in fleet.log("is rolled back with it")[-2:]:
     say(line)
-finish(any(report), f"sessions that lost operations on more than one shard, in each loss of node 3: {report}")
+finish_timed(any(report), f"sessions that lost operations on more than one shard, in each loss of node 3: {report}")

@@ -11,9 +11,9 @@ import os
 import shutil
 import signal
 
-from rig.case import CONTROL, finish, need, no_scene, say, until
+from rig.case import CONTROL, finish_timed, need, no_scene, say, until
 from rig.client import PromptClient, next_token
-from rig.cluster import Fleet, Survivors, settle
+from rig.cluster import Fleet, settle
 from rig.network import link_speed
 from rig.processes import signal_all
 from rig.slots import tag_for
@@ -28,7 +28,6 @@ def lose_a_machine(name):
     settle(fleet)
     if [(it["node"], it["worker"]) for it in fleet.status()["shards"]] != [divmod(n, 2) for n in range(SHARDS)]:
         no_scene("the layout is not the expected one")
-    survivors = Survivors(fleet, X)
     doomed, uploader, game = fleet.processes(X), PromptClient(X), PromptClient(C)
     tokens = game.many([("SESSION", "NEW")] * (PLAYERS + 1))
 
@@ -48,10 +47,8 @@ def lose_a_machine(name):
         for it in told
     ]
     say("operations lost:", lost, *[line[line.index("whatever") :] for line in fleet.log("whatever depends")])
-    survivors.stop()
     if max(lost[:PLAYERS]) > 1 or lost[PLAYERS]:
-        survivors.need_prompt()
-        finish(True, f"one machine was lost, and sessions lost work on another. The players, and then the bystander, lost {lost}")
+        finish_timed(True, f"one machine was lost, and sessions lost work on another. The players, and then the bystander, lost {lost}")
     fleet.kill()
     shutil.rmtree(fleet.dir)
 
@@ -59,4 +56,4 @@ def lose_a_machine(name):
 link_speed([X, B, C], 1000)
 for n in range(4):
     lose_a_machine(f"fleet-{n}")
-finish(False, "in 4 losses of one machine, no session lost work on another")
+finish_timed(False, "in 4 losses of one machine, no session lost work on another")

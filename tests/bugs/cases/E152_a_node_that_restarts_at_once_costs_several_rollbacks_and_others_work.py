@@ -9,8 +9,8 @@ Nothing else fails. The players who are judged use only shards of the other two 
 
 import time
 
-from rig.case import BEGAN, CONTROL, finish, say, until
-from rig.cluster import Fleet, Survivors, settle
+from rig.case import BEGAN, CONTROL, finish_timed, say, until
+from rig.cluster import Fleet, settle
 from rig.loads import Players
 
 SHARDS = 128
@@ -22,7 +22,6 @@ for trial in range(4 if CONTROL else 8):
     until(lambda: len(fleet.shards_on(2)) >= SHARDS // 3, 30)
     settle(fleet)
     own, before = fleet.shards_on(2), fleet.status()["worldline"]
-    survivors = Survivors(fleet, 2)
     roamers = Players(10, range(SHARDS), SHARDS, [0, 1], 0.002)
     bystanders = Players(20, [shard for shard in range(SHARDS) if shard not in own], SHARDS, [0, 1], 0.005)
     time.sleep(0.3)
@@ -35,7 +34,6 @@ for trial in range(4 if CONTROL else 8):
     time.sleep(1.5)
     roamers.stop()
     bystanders.stop()
-    survivors.stop()
     counts.append(fleet.status()["worldline"] - before)
     bystanders_hit += len(bystanders.losses)
     say(
@@ -43,11 +41,10 @@ for trial in range(4 if CONTROL else 8):
         f"{sum(map(len, bystanders.losses))} operations"
     )
     if counts[-1] > 1 or bystanders_hit:
-        survivors.need_prompt()
         break
 for line in fleet.log("rolling back", "is rolled back with it")[-3:]:
     say(line[:240])
-finish(
+finish_timed(
     max(counts) > 1 or bystanders_hit > 0,
     f"rollbacks for each kill of one node: {counts}; {bystanders_hit} sessions lost work though they never used that node",
 )

@@ -8,7 +8,7 @@ Trigger: many streams of a few entries, such as one for each player. No fault is
 The worker's own memory is judged with a margin of a half, for its buffers and its allocator. With --control the keys are lists.
 """
 
-from rig.case import CONTROL, finish, until
+from rig.case import CONTROL, finish_timed, until
 from rig.client import FAST, Client, Err
 from rig.cluster import Cluster
 from rig.processes import anonymous_mib
@@ -29,7 +29,7 @@ for start in range(0, 2_000_000, 5000):
         break
 assert errors[0].startswith("OOM"), errors[0]
 until(lambda: anonymous_mib(worker) <= LIMIT * 1.5, 15)
-finish(
+finish_timed(
     anonymous_mib(worker) > LIMIT * 1.5,
     f"at the first OOM under a limit of {LIMIT} MiB, with {client('DBSIZE')} keys, the idle worker holds {anonymous_mib(worker)} MiB",
 )

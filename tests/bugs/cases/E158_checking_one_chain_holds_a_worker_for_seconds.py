@@ -7,7 +7,7 @@ worker answers nobody for several seconds. The control sends the same commands a
 
 import time
 
-from rig.case import CONTROL, finish, in_background, say
+from rig.case import CONTROL, finish_timed, in_background, say
 from rig.client import DURABLE, FAST, Client, Err
 from rig.cluster import Cluster, start
 from rig.slots import shard_of
@@ -39,7 +39,7 @@ time.sleep(10)
 is_over = True
 thread.join(30)
 worldline = cluster.status()["worldline"]
-finish(
+finish_timed(
     max(waits) > 2 or worldline > 1,
     f"a bystander's INCR waited up to {max(waits):.1f} s, and its errors were {errors}; world-line {worldline}",
 )

@@ -9,9 +9,9 @@ on machine B. It is answered, and then rolled back, with whatever else B answere
 import shutil
 import time
 
-from rig.case import CONTROL, finish, no_scene, say
+from rig.case import CONTROL, finish_timed, no_scene, say
 from rig.client import FAST, Client, Err, address
-from rig.cluster import Fleet, Survivors, settle
+from rig.cluster import Fleet, settle
 from rig.loads import Players
 from rig.slots import key_on
 
@@ -33,7 +33,6 @@ def one_loss(name, delay):
     rounds = 1e6 / min(timed(1e6)[1] for _ in range(5)) * (0.002 if CONTROL else 0.45)
     while isinstance(timed(rounds)[0], Err):
         rounds *= 0.9
-    survivors = Survivors(fleet, X)
     players = Players(10, [B, C], SHARDS, [B, C])
     time.sleep(1.5)
     if fleet.status()["worldline"] != 1:
@@ -50,16 +49,13 @@ def one_loss(name, delay):
     for line in fleet.log("rolling back", "rolled back"):
         say("  ", line[line.find("WARN") :])
     has_offer = not fleet.log("whatever depends on")  # a missing offer is another bug (E150, E151)
-    survivors.stop()
-    if hit := (len(players.losses) + str(told).startswith("ROLLBACK")) * has_offer:
-        survivors.need_prompt()
     fleet.kill()
     shutil.rmtree(fleet.dir)
-    return hit
+    return (len(players.losses) + str(told).startswith("ROLLBACK")) * has_offer
 
 
 losses = []
 for delay in [0.52, 0.56, 0.48, 0.6] * (1 if CONTROL else 2):
     if not any(losses):
         losses.append(one_loss(f"fleet-{len(losses)}", delay))
-finish(any(losses), f"sessions that never used the lost machine and were told ROLLBACK, in each of {len(losses)} kills: {losses}")
+finish_timed(any(losses), f"sessions that never used the lost machine and were told ROLLBACK, in each of {len(losses)} kills: {losses}")

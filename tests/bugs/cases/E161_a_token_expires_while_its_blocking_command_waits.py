@@ -7,7 +7,7 @@ Trigger: `SESSION DO token BLPOP jobs 0` waits for four times `session_ttl`. The
 
 import select
 
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish_timed
 from rig.client import DURABLE, FAST, Client, Err, address
 from rig.cluster import start_fleet
 
@@ -18,4 +18,4 @@ consumer.send([*prefix, "BLPOP", "jobs", 0])
 if not select.select([consumer.socket], [], [], 20)[0]:
     Client(DURABLE, address(1))("RPUSH", "jobs", "job")
 reply = consumer.read()
-finish(isinstance(reply, Err), f"BLPOP jobs 0 gave {reply if isinstance(reply, Err) else 'the job'}")
+finish_timed(isinstance(reply, Err), f"BLPOP jobs 0 gave {reply if isinstance(reply, Err) else 'the job'}")

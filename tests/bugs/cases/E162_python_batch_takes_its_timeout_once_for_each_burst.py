@@ -13,7 +13,7 @@ from collections.abc import Callable
 from typing import Any
 
 import tidemark
-from rig.case import CONTROL, finish, need, too_slow
+from rig.case import CONTROL, finish_timed, need, no_scene
 from rig.client import PORT
 from rig.cluster import Cluster
 
@@ -33,9 +33,9 @@ def each(make: Callable[[int, Any], tidemark.Call]) -> tuple[float, list[Any]]:
 for _ in range(5):
     usual, _ = each(lambda number, it: it.incr(f"xp:{number}"))
 if usual > 1:
-    too_slow(f"a batch takes {usual:.1f} s with no stall")
+    no_scene(f"a batch takes {usual:.1f} s with no stall")
 os.kill(coordinator, signal.SIGSTOP)
 each(lambda number, it: it.incr(f"xp:{number}"))
 took, results = each(lambda _, it: it.wait_committed(0.5))
 need(not all(results), "commits did not stall")
-finish(took > 4, f"{len(results)} deferred waits of 0.5 s took {took:.1f} s; {results.count(False)} timed out")
+finish_timed(took > 4, f"{len(results)} deferred waits of 0.5 s took {took:.1f} s; {results.count(False)} timed out")

@@ -9,7 +9,7 @@ so the session is ended and never learns of its loss.
 
 import time
 
-from rig.case import CONTROL, finish, no_scene
+from rig.case import CONTROL, finish_timed, no_scene
 from rig.client import FAST, Client, Err, address, durable
 from rig.cluster import Fleet, settle
 from rig.network import cut, heal
@@ -33,10 +33,12 @@ for _ in range(25):
     token = keeper("SESSION", "ACK", 1, token)
     time.sleep(1)
     if str(token).startswith("ROLLBACK"):
-        finish(False, f"a renewal told it: {token}")
+        finish_timed(False, f"a renewal told it: {token}")
     if isinstance(token, Err):
         no_scene(f"a renewal got {token}")
 if (durable(0)("GET", key_on(2, 3)) is None) == CONTROL:
     no_scene("the write's fate is not the one planned")
 reply = keeper("SESSION", "DO", token, "GET", "gold")
-finish(str(reply).startswith("BADTOKEN"), f"a token that was renewed a second ago gets {reply if isinstance(reply, Err) else 'a result'}")
+finish_timed(
+    str(reply).startswith("BADTOKEN"), f"a token that was renewed a second ago gets {reply if isinstance(reply, Err) else 'a result'}"
+)

@@ -12,7 +12,7 @@ import ctypes as C
 import time
 from pathlib import Path
 
-from rig.case import BIN, CONTROL, finish, in_background
+from rig.case import BIN, CONTROL, finish_timed, in_background
 from rig.client import PORT
 from rig.cluster import Cluster, start
 from rig.network import nft
@@ -55,7 +55,7 @@ time.sleep(1)
 nft(f"table ip cut {{ chain c {{ type filter hook input priority 0; ip saddr 127.0.0.1 ip daddr {host} tcp dport {port} drop; }}; }}")
 seen = [cluster.status() for _ in range(30) if not time.sleep(1)]
 unhealthy, emptied = sum(not it["healthy"] for it in seen), sum(not last_worker(it)["shards"] for it in seen)
-finish(
+finish_timed(
     unhealthy > 3 or emptied > 0,
     f"of 30 looks, {unhealthy} found the cluster unhealthy, and {emptied} found node 2 emptied {cluster.log('cannot reach')[:1]}",
 )

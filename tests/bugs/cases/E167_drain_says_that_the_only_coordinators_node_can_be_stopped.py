@@ -10,7 +10,7 @@ With --control the drained node is another.
 
 import time
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.cluster import Fleet
 
 fleet = Fleet("cluster", 3, shards=6).start()
@@ -18,8 +18,10 @@ need(fleet.healthy(), "the cluster did not start")
 node = 2 if CONTROL else 0
 code, words = fleet.run("drain", node)
 if code != 0 or "can be stopped" not in words:
-    finish(False, f"drain says: {words}")
+    finish_timed(False, f"drain says: {words}")
 fleet.stop(node)
 time.sleep(2)
 serves = until(lambda: fleet.client()("SET", "key", 1) == "OK", 12)
-finish(not serves, f"drain said that node {node} can be stopped, and without it the cluster {'serves' if serves else 'serves nothing'}")
+finish_timed(
+    not serves, f"drain said that node {node} can be stopped, and without it the cluster {'serves' if serves else 'serves nothing'}"
+)

@@ -9,7 +9,7 @@ In the control the nodes have no zones.
 
 import time
 
-from rig.case import CONTROL, finish, in_background, need
+from rig.case import CONTROL, finish_timed, forbid, in_background, need
 from rig.client import FAST, Client, address, settled
 from rig.machines import Machines
 from rig.slots import keys_by_shard
@@ -39,4 +39,5 @@ fleet.stop()
 need(fleet.start().healthy(60), "the cluster did not start again")
 kept = {key: set(map(int, settled(0, "SMEMBERS", key))) for key in keys}
 lost = sum(number not in kept[key] for key, number in answered)
-finish(lost, f"clean stops lost {lost} of {len(answered)} answered writes: {fleet.log('rolling back')}")
+forbid(lost and not fleet.log("rolling back"), f"{lost} answered writes are gone, with no rollback")
+finish_timed(lost, f"clean stops lost {lost} of {len(answered)} answered writes: {fleet.log('rolling back')}")

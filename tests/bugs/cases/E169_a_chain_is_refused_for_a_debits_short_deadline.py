@@ -7,7 +7,7 @@ Trigger: no fault. A quota that lasts a second is debited, and the chain then po
 With --control the list is on another shard.
 """
 
-from rig.case import CONTROL, finish, too_slow
+from rig.case import CONTROL, finish, no_scene
 from rig.client import FAST, Client
 from rig.cluster import start_up
 from rig.slots import tags
@@ -20,5 +20,5 @@ for _ in range(20):
     replies.append(client.chain(("DEBIT", quota, 1), ("LPOP", loot)))
 refused = [it for it in replies if "will expire" in str(it)]
 if not refused and [4, b"sword"] not in replies:
-    too_slow(f"no chain ran: {replies[0]}")
+    no_scene(f"no chain ran: {replies[0]}")
 finish(refused, f"{len(refused)} of 20 chains were refused: {refused[:1]}")

@@ -11,7 +11,7 @@ import random
 import sys
 import time
 
-from rig.case import CONTROL, finish, in_background, say, too_slow
+from rig.case import CONTROL, finish_timed, in_background, no_scene, say
 from rig.client import DURABLE, Client, address, is_refused
 from rig.cluster import start_fleet
 from rig.slots import tags
@@ -51,6 +51,6 @@ for _ in range(3):
     say(f"the merge gave {replies[-1]!r} after {time.time() - sent:.2f} s")
 rate = len(trades) / (time.time() - began)
 if fleet.status()["worldline"] != worldline or any(map(is_refused, trades)):
-    too_slow(f"the cluster rolled back, or refused a trade: {next(filter(is_refused, trades), None)}")
+    no_scene(f"the cluster rolled back, or refused a trade: {next(filter(is_refused, trades), None)}")
 failed = sum(map(is_refused, replies))
-finish(failed, f"{failed} of 3 merges failed beside {rate:.0f} trades a second")
+finish_timed(failed, f"{failed} of 3 merges failed beside {rate:.0f} trades a second")

@@ -9,7 +9,7 @@ With --control the node is killed.
 
 import signal
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.cluster import confirmed_at, settle, start_fleet
 from rig.processes import signal_all
 from rig.servers import redis_server
@@ -24,4 +24,4 @@ else:
 need(until(lambda: confirmed_at(1, 4) == 4, 30), "the cluster did not fail over")
 need(fleet.client(1)("FLUSHALL") == "OK", "the cluster could not be emptied")
 code, words = fleet.run("import", "127.0.0.1:7000", timeout=100)
-finish(code != 0, f"import gave {code}: {words.strip()[-200:]}")
+finish_timed(code != 0, f"import gave {code}: {words.strip()[-200:]}")

@@ -9,6 +9,7 @@ With `--control` the backup is whole, and all four shards are restored.
 import shutil
 
 from rig.case import CONTROL, TMP, finish, need, until
+from rig.client import answered
 from rig.cluster import Fleet
 from rig.loads import library
 from rig.slots import key_on
@@ -30,5 +31,5 @@ need(until(lambda: sum("No copy has it" in (it.get("problem") or "") for it in f
 need(fleet.run("accept", "lost-shards", "--yes")[0] == 0, "the shards were not given up")
 code, words = fleet.run("restore", f"{TMP}/backup", "--shards", "0-3" if CONTROL else "0-2", "--yes")
 need(code == 0, f"the restore failed: {words}")
-replies = fleet.client().many([["STRLEN", keys[0]], ["FCALL", "trade", 1, keys[0]], ["EVALSHA", sha, 1, keys[0]]])
+replies = answered(fleet.client().many([["STRLEN", keys[0]], ["FCALL", "trade", 1, keys[0]], ["EVALSHA", sha, 1, keys[0]]]))
 finish(replies != [3_000_000, b"trade ran", 7], f"the restore succeeded; the key, the function and the script give {replies}")

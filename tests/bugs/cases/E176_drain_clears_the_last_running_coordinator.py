@@ -5,7 +5,7 @@ in between. `drain 2` says that it can be stopped, though its coordinator is the
 In the control the third node is 3.
 """
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.cluster import confirmed_at, settle, start_fleet
 
 SHARDS = 6
@@ -15,8 +15,8 @@ for node in (0, 1, 3 if CONTROL else 2):
     status, words = fleet.run("drain", node)
     if "can be stopped" not in words:
         need(node == 2, f"the drain failed: {words}")
-        finish(False, words)
+        finish_timed(False, words)
     fleet.stop(node)
 until(lambda: confirmed_at(5, SHARDS) == SHARDS, 20)
 count = confirmed_at(5, SHARDS)
-finish(count == 0, f"drain said '{words}', and then {count} of {SHARDS} shards confirm a write")
+finish_timed(count == 0, f"drain said '{words}', and then {count} of {SHARDS} shards confirm a write")

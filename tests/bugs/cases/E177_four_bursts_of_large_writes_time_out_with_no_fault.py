@@ -2,19 +2,17 @@
 """Promise: `INDOUBT` is what a fault gives (P38), and a gateway fails a long pipeline only if it stops moving (P34). Sibling of E149.
 
 Trigger: no fault. E149's worker has a sound disk of 12 MB/s. Four connections each pipeline 100 values of 1 MB, to 16 shards.
-In the control one connection sends all 400, as in E149. If the first failure follows a stall of the machine, there is no verdict.
+In the control one connection sends all 400, as in E149.
 """
 
 import os
 import time
 from collections import Counter
 
-from rig.case import CONTROL, finish, in_background, need
+from rig.case import CONTROL, finish_timed, in_background, need
 from rig.client import FAST, Client
 from rig.cluster import Cluster
 from rig.disks import disk_speed
-from rig.no_fault import NoFault
-from rig.processes import tree
 from rig.slots import tag_for
 
 SHARDS = 16
@@ -27,17 +25,15 @@ keys = [tag_for(shard % SHARDS, SHARDS) + str(shard) for shard in range(COUNT)]
 def burst(share: list[str]) -> None:
     client = Client(FAST, timeout=90)
     in_background(lambda: [client.send(("SET", key, value)) for key in share])
-    replies.extend([(client.read(), time.monotonic()) for _ in share])
+    replies.extend([client.read() for _ in share])
 
 
-no_fault, began = NoFault(tree(cluster.process)), time.time()
+began = time.time()
 for thread in [in_background(lambda n=n: burst(keys[n::CONNECTIONS])) for n in range(CONNECTIONS)]:
     thread.join()
 need(len(replies) == COUNT, "a connection broke")
-no_fault.stop()
-no_fault.need_before_timeouts(at for reply, at in replies if reply != "OK")
-failed = Counter(reply.split()[0] for reply, _ in replies if reply != "OK")
-finish(
+failed = Counter(reply.split()[0] for reply in replies if reply != "OK")
+finish_timed(
     bool(failed),
     f"{failed.total()} of {COUNT} writes failed {dict(failed) or ''}, in {time.time() - began:.0f} s, "
     f"with {len(cluster.log('rolling back, because'))} rollbacks",

@@ -10,7 +10,7 @@ on the fast port is held for some tenths of a second, again and again. It counts
 import os
 import time
 
-from rig.case import CONTROL, finish, in_background, too_slow, until
+from rig.case import CONTROL, finish_timed, in_background, no_scene, until
 from rig.client import PromptClient, fast
 from rig.disks import fleet_on_disks
 from rig.slots import tag_for
@@ -34,7 +34,7 @@ in_background(overwrite)
 if not CONTROL:
     disks[2].limit(2e6)
 if not until(lambda: written_bytes > 100e6, 6.2):
-    too_slow("this machine cannot carry the load")
+    no_scene("this machine cannot carry the load")
 if not CONTROL:
     disks[2].limit(14e6)
 
@@ -53,8 +53,8 @@ while time.time() < began + 20:
     time.sleep(0.01)
 rate = (written_bytes - before) / (time.time() - began) / 1e6
 if fleet.status()["worldline"] != 1:
-    too_slow("there was a rollback")
-finish(
+    no_scene("there was a rollback")
+finish_timed(
     len(held) >= 5,
     f"in 20 s, {len(held)} INCRs were held, for {sum(held):.1f} s in all and {max(held, default=0):.2f} s at most; {rate:.0f} of 20 MB/s",
 )

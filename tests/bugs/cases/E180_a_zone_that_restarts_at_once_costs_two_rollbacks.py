@@ -9,7 +9,7 @@ It turns on the order in which their workers join, so the case has many trials, 
 import signal
 import time
 
-from rig.case import BEGAN, CONTROL, finish, say, until
+from rig.case import BEGAN, CONTROL, finish_timed, say, until
 from rig.cluster import Fleet, settle
 from rig.loads import Players
 from rig.processes import signal_all
@@ -36,9 +36,8 @@ while time.time() - BEGAN < 55 and max(counts, default=0) < 2:
     roamers.stop()
     bystanders.stop()
     lines = fleet.log("rolling back")[before:]
-    if not any(f"of node {node} " in line for line in lines for node in REST):
-        counts.append(len(lines))
-        if len(lines) > 1:
-            bystanders_hit += len(bystanders.losses)
-            say(*lines)
-finish(max(counts) > 1, f"rollbacks for each kill of one zone: {counts}; {bystanders_hit} sessions of other zones lost work")
+    counts.append(len(lines))
+    if len(lines) > 1:
+        bystanders_hit += len(bystanders.losses)
+        say(*lines)
+finish_timed(max(counts) > 1, f"rollbacks for each kill of one zone: {counts}; {bystanders_hit} sessions of other zones lost work")

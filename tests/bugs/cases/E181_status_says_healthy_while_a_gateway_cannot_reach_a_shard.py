@@ -8,7 +8,7 @@ The control loses no packet.
 
 from sys import argv
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import DURABLE, Client, address, monitor
 from rig.cluster import Fleet, settle
 from rig.network import between, heal
@@ -33,4 +33,4 @@ writes = [("SET", key, "x" * 4000) for key in keys_by_shard(SHARDS)]
 confirmed = [Client(DURABLE, address(node), 60).many(writes).count("OK") for node in range(NODES)]
 heal()
 need(fleet.healthy(60), "the cluster did not become healthy again")
-finish(not is_denied and min(confirmed) < SHARDS, f"status had the problems {problems}; the gateways confirmed {confirmed} writes")
+finish_timed(not is_denied and min(confirmed) < SHARDS, f"status had the problems {problems}; the gateways confirmed {confirmed} writes")

@@ -3,7 +3,7 @@
 Trigger: three machines with one copy, and no client. The disk of node 2 hangs. The control leaves it alone.
 """
 
-from rig.case import CONTROL, finish, until
+from rig.case import CONTROL, finish_timed, until
 from rig.client import DURABLE, Client, address
 from rig.cluster import Fleet, settle
 from rig.disks import Disk
@@ -18,4 +18,4 @@ if not CONTROL:
     disk.freeze()
 problems = until(lambda: fleet.status()["problems"], 20)
 confirmed = Client(DURABLE, address(0), 60).many([("SET", key, "x") for key in keys_by_shard(SHARDS)]).count("OK")
-finish(not problems and confirmed < SHARDS, f"status had the problems {problems}; {confirmed} of {SHARDS} shards confirmed a write")
+finish_timed(not problems and confirmed < SHARDS, f"status had the problems {problems}; {confirmed} of {SHARDS} shards confirmed a write")

@@ -11,7 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import tidemark
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish_timed, need
 from rig.client import PORT, address, call
 from rig.cluster import start_fleet
 from rig.processes import spawn
@@ -35,4 +35,4 @@ for node, pause in [(1, 1), (2, 9)]:
         need(fleet.start(node).healthy(), "the node did not return")
 need(call(0, "RPUSH", "jobs", 1, 2) == 2, "the jobs were not pushed")
 outcomes = [type(pop.exception()).__name__ if pop.exception(30) else "a job", program.stdout.readline().strip()]
-finish("InDoubtError" in outcomes, f"Python and TypeScript got {outcomes}")
+finish_timed("InDoubtError" in outcomes, f"Python and TypeScript got {outcomes}")

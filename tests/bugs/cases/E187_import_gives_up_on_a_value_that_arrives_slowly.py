@@ -10,7 +10,7 @@ import socket
 import threading
 import time
 
-from rig.case import BIN, CONTROL, TMP, finish, in_background, need, until
+from rig.case import BIN, CONTROL, TMP, finish_timed, in_background, need, until
 from rig.cluster import start_fleet
 from rig.processes import spawn
 from rig.servers import redis_server
@@ -48,4 +48,4 @@ in_background(serve)
 run = spawn([BIN, "import", "127.0.0.1:7001", "--config", fleet.config], f"{TMP}/import.out")
 until(lambda: run.poll() is not None or len(attempts) > 1, 120)
 need(run.poll() == 0 or len(attempts) > 1, f"import exits with {run.poll()}")
-finish(len(attempts) > 1, f"import needed {len(attempts)} attempts at a value that was arriving steadily")
+finish_timed(len(attempts) > 1, f"import needed {len(attempts)} attempts at a value that was arriving steadily")

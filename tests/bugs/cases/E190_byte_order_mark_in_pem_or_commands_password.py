@@ -8,7 +8,7 @@ In the control those files have CRLF and no mark.
 
 from pathlib import Path
 
-from rig.case import CONTROL, TMP, finish, need, until
+from rig.case import CONTROL, TMP, finish_timed, need, until
 from rig.cluster import start_fleet
 from rig.processes import sh
 from rig.servers import redis_server
@@ -43,4 +43,4 @@ for name, kind in ("ca.pem", "x509"), ("tidemark.pem", "x509"), ("tidemark.key",
     secure.stop()
     path.write_text(clean)
 unexplained = [words for words in refusals if "order mark" not in words]
-finish(unexplained, f"{len(unexplained)} of 4 files are refused with no word of the mark: {unexplained}")
+finish_timed(unexplained, f"{len(unexplained)} of 4 files are refused with no word of the mark: {unexplained}")

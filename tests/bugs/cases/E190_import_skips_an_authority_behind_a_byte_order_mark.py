@@ -7,7 +7,8 @@ In the control the file has no mark.
 import os
 from pathlib import Path
 
-from rig.case import CONTROL, TMP, finish
+from rig.case import CONTROL, TMP, finish_timed, forbid
+from rig.client import is_other, is_refused
 from rig.cluster import start_fleet
 from rig.processes import sh
 from rig.servers import redis_server
@@ -22,4 +23,6 @@ source("SET", "large", b"x" * 2_000_000)
 trusted.write_bytes(cert.read_text().encode("utf-8" if CONTROL else "utf-8-sig"))
 os.environ["SSL_CERT_FILE"] = str(trusted)
 status, words = fleet.run("import", "rediss://reader:secret@127.0.0.1:7001")
-finish(status != 0 or fleet.client()("STRLEN", "large") != 2_000_000, f"import exits with {status}: {words}")
+length = fleet.client()("STRLEN", "large")
+forbid(status == 0 and is_other(length, 2_000_000), f"import exits with 0, and the value has {length} bytes")
+finish_timed(status != 0 or is_refused(length), f"import exits with {status}: {words}")

@@ -9,7 +9,7 @@ and 30 s by default. With --control it blocks for 3 s.
 import threading
 
 import tidemark
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish_timed
 from rig.client import PORT, address
 from rig.cluster import start_fleet
 from rig.slots import key_on
@@ -23,6 +23,6 @@ threading.Timer(5, fleet.start, [2]).start()
 calls = [ann.defer().get(gold), bob.defer().xread({mail: "$"}, block=3000 if CONTROL else 16000)]
 client.run(calls)
 try:
-    finish(False, f"the GET gave {calls[0].result()}")
+    finish_timed(False, f"the GET gave {calls[0].result()}")
 except tidemark.UnavailableError as error:
-    finish(True, f"the GET gave {error!r}")
+    finish_timed(True, f"the GET gave {error!r}")

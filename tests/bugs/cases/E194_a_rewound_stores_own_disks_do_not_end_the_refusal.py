@@ -10,8 +10,8 @@ In the control the rewound cluster has run once.
 
 import time
 
-from rig.case import CONTROL, TMP, finish, need, until
-from rig.client import settled
+from rig.case import CONTROL, TMP, finish_timed, forbid, need, until
+from rig.client import is_other, is_refused, settled
 from rig.cluster import start_fleet
 from rig.disks import copy, put_back
 
@@ -53,4 +53,5 @@ fleet.start()
 value = settled(0, "GET", "key", seconds=30)
 complaints = fleet.complaints()
 need(isinstance(value, bytes) or "another history" in str(complaints), f"it neither serves nor refuses: {complaints}")
-finish(value != b"kept", f"every node has the store's disk, and a read gives {value}: {complaints}")
+forbid(is_other(value, b"kept"), f"every node has the store's disk, and a read gives {value}")
+finish_timed(is_refused(value), f"every node has the store's disk, and a read gives {value}: {complaints}")

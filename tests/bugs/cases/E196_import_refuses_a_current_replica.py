@@ -6,7 +6,7 @@ It is current, and its master is sound and in reach. In the control both links a
 
 import os
 
-from rig.case import CONTROL, TMP, finish, need, until
+from rig.case import CONTROL, TMP, finish_timed, need, until
 from rig.cluster import start_fleet
 from rig.servers import redis_server
 from rig.tls import make_authority, make_certificate
@@ -23,4 +23,4 @@ master("SET", "gold", 100)
 need(until(lambda: replica("GET", "gold") == b"100", 30), "the replica did not catch up")
 status, words = fleet.run("import", "127.0.0.1:7001")
 need(status == 0 or "is a replica" in words, words)
-finish(status != 0, words)
+finish_timed(status != 0, words)

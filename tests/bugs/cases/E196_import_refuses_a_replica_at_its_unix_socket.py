@@ -3,7 +3,7 @@
 Trigger: the replica is named by its Unix socket. In the control it is named by its port.
 """
 
-from rig.case import CONTROL, TMP, finish, need, until
+from rig.case import CONTROL, TMP, finish_timed, need, until
 from rig.cluster import start_fleet
 from rig.servers import redis_server
 
@@ -13,4 +13,4 @@ master("SET", "gold", 100)
 need(until(lambda: replica("GET", "gold") == b"100", 30), "the replica did not catch up")
 status, words = fleet.run("import", "127.0.0.1:7001" if CONTROL else f"redis+unix://{TMP}/replica.sock")
 need(status == 0 or "is a replica" in words, words)
-finish(status != 0, words)
+finish_timed(status != 0, words)

@@ -13,7 +13,7 @@ In the control they start at the same addresses.
 import os
 import time
 
-from rig.case import CONTROL, TMP, finish, need, say, until
+from rig.case import CONTROL, TMP, finish_timed, need, say, until
 from rig.client import address, settled
 from rig.cluster import Fleet
 from rig.disks import copy, put_back
@@ -67,4 +67,4 @@ value = settled(2 if CONTROL else 5, "GET", "key", seconds=15)
 complaints = fleet.complaints()
 say(complaints)
 need(isinstance(value, bytes) or "store lacks" in str(complaints), "it neither serves nor refuses")
-finish(value != b"confirmed", f"every disk and the store are of one history, and a read gives {value}")
+finish_timed(value != b"confirmed", f"every disk and the store are of one history, and a read gives {value}")

@@ -11,7 +11,7 @@ With --control it moves to another address.
 
 import time
 
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish_timed, need
 from rig.client import address, monitor
 from rig.cluster import Fleet, settle
 from rig.servers import Etcd
@@ -34,7 +34,7 @@ failures = 0
 for _ in range(ASKED):
     time.sleep(0.3)
     failures += monitor(1, "/health")[0] == 503 and live.healthy(0)
-finish(
+finish_timed(
     foreign or failures > ASKED / 3,
     f"of {ASKED} tries, status gave the other cluster's shards in {foreign}. With the config mended, /health wrongly failed in {failures}",
 )

@@ -12,7 +12,7 @@ In the control the entry is committed first.
 import signal
 import time
 
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish_timed, need, until
 from rig.client import fast, is_refused, settled
 from rig.cluster import settle, start_fleet
 from rig.processes import signal_all
@@ -37,4 +37,4 @@ need(until(lambda: fleet.status()["worldline"] > 1, 30), "there was no rollback"
 need(settled(0, "XRANGE", stream, "-", "+") == [[first, [b"n", b"1"]]], "the entry was lost")
 need(not is_refused(settled(0, "XADD", stream, "*", "n", 2)), "the second entry was refused")
 reply = reader.read()
-finish(is_refused(reply), f"the entry survived, and the blocked read got {reply}")
+finish_timed(is_refused(reply), f"the entry survived, and the blocked read got {reply}")

@@ -61,11 +61,6 @@ def no_scene(why: str) -> NoReturn:
     _end(Verdict.NO_SCENE, why)
 
 
-def too_slow(why: str) -> NoReturn:
-    """The same, for a scene that needs more speed than the machine had."""
-    _end(Verdict.TOO_SLOW, why)
-
-
 def need(condition: T | None, why: str) -> T:
     if not condition:
         no_scene(why)

@@ -8,7 +8,7 @@ import urllib.request
 from collections.abc import Sequence
 from typing import Any
 
-from .case import no_scene
+from .case import forbid, no_scene
 
 PORT = 14000
 FAST, DURABLE, CLUSTER_FAST, CLUSTER_DURABLE = PORT + 4, PORT + 5, PORT + 6, PORT + 7
@@ -27,6 +27,29 @@ class Err(str):
 
 def is_refused(reply: object) -> bool:
     return isinstance(reply, Err)
+
+
+def is_unanswered(reply: object) -> bool:
+    """A timeout, an outage or a broken connection, any of which a stall of the machine can cause."""
+    return isinstance(reply, Err) and reply.startswith(("TRYAGAIN", "INDOUBT", "CLUSTERDOWN", "connection:"))
+
+
+def answered(reply: Any) -> Any:
+    """For a reply, or a list of them, on which `finish` turns. With no answer there is no verdict."""
+    if missing := next(filter(is_unanswered, reply if isinstance(reply, list) else [reply]), None):
+        no_scene(f"a command that the verdict needs got {missing}")
+    return reply
+
+
+def is_other(reply: object, expected: object) -> bool:
+    """A result, and not the expected one."""
+    return not is_refused(reply) and reply != expected
+
+
+def count_kept(replies: Sequence[object], confirmed: object) -> int:
+    """How many reads gave the confirmed value. The rest may be errors, but any other result ends the case as wrong."""
+    forbid(any(is_other(reply, confirmed) for reply in replies), f"{confirmed!r} was confirmed, and reads gave {replies}")
+    return replies.count(confirmed)
 
 
 class Client:

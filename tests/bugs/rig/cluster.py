@@ -11,16 +11,13 @@ from glob import glob
 from pathlib import Path
 from typing import Any, Self
 
-from .case import BIN, TMP, need, no_scene, say, too_slow, until
+from .case import BIN, TMP, need, no_scene, until
 from .client import PORT, Client, address, durable
 from .processes import Process, descendants, kill_tree, proc_file, signal_all, spawn, tool, tree
 from .servers import Etcd
 from .slots import keys_by_shard
-from .stalls import Stalls
 
 Settings = dict[str, Any]
-# In seconds: the default lease, and how long a rollback waits for the survivors' flush.
-LEASE, FLUSH_TIMEOUT = 0.6, 2.0
 
 
 def _lines(paths: Iterable[str], words: Sequence[str] = ()) -> list[str]:
@@ -50,6 +47,9 @@ class Operated(ABC):
 
     def shard_problems(self) -> list[str]:
         return sorted({shard["problem"] for shard in self.status()["shards"] if shard.get("problem")})
+
+    def has_lost_a_shard(self) -> bool:
+        return any("No copy has it" in problem for problem in self.shard_problems())
 
     def complaints(self) -> list[str]:
         status = self.status()
@@ -203,27 +203,6 @@ def settle(cluster: Operated) -> None:
 
     if not until(stays_healthy, 60):
         no_scene(f"not healthy: {cluster.complaints()[:2]}")
-
-
-class Survivors(Stalls):
-    """Watches the nodes besides one that is about to be lost."""
-
-    def __init__(self, fleet: Fleet, lost: int) -> None:
-        self._fleet, self._nodes, self._earlier = fleet, [node for node in fleet.nodes if node != lost], set(fleet.log())
-        super().__init__(fleet.processes(*self._nodes))
-
-    def need_prompt(self) -> None:
-        """Gives no verdict if the leader gave up on one, and one was starved for half of the time that it was allowed.
-
-        The log alone is no excuse, since a bug that stalls a survivor writes the same line.
-        """
-        silent = [f"of node {node} went silent" for node in self._nodes]
-        for words, allowed in [(silent, LEASE), (["the flush took too long"], FLUSH_TIMEOUT)]:
-            lines = [line for line in self._fleet.log(*words) if line not in self._earlier]
-            starved = self.longest_within(allowed)
-            say(f"a survivor waited for a processor for {starved:.2f} s of {allowed} s")
-            if lines and starved >= allowed / 2:
-                too_slow(lines[0])
 
 
 def confirmed_at(node: int, shards: int) -> int:

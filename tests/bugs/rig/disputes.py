@@ -4,7 +4,7 @@ from io import BytesIO
 from pathlib import Path
 from typing import NamedTuple
 
-from .case import too_slow, until
+from .case import no_scene, until
 from .cluster import Fleet
 
 _ERA_BYTES = 4
@@ -50,4 +50,4 @@ def await_notes_of(fleet: Fleet, node: int, parted_at: float) -> None:
 
     paths = [Path(fleet.data_dir(it), "dispute") for it in fleet.nodes]
     if not until(lambda: all(it.exists() and is_noted(it) for it in paths), 60):
-        too_slow(f"not every node has noted the later commits of node {node}")
+        no_scene(f"not every node has noted the later commits of node {node}")

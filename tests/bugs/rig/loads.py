@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Any
 
-from .case import finish, in_background, no_scene, say
+from .case import in_background, no_scene, say
 from .client import DURABLE, FAST, Client, Command, fast, is_refused
 from .cluster import Cluster
 from .slots import key_on
@@ -128,5 +128,5 @@ def harm_of(name: str, setup: Sequence[Command], request: Sequence[Command], mod
     return bool(killed or rollbacks or errors), line
 
 
-def judge_harm(outcomes: Sequence[tuple[bool, str]]) -> None:
-    finish(any(is_harmful for is_harmful, _ in outcomes), "; ".join(line for _, line in outcomes))
+def any_harm(outcomes: Sequence[tuple[bool, str]]) -> tuple[bool, str]:
+    return any(is_harmful for is_harmful, _ in outcomes), "; ".join(line for _, line in outcomes)
