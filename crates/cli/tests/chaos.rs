@@ -1,4 +1,4 @@
-//! Short runs of the fault runner, and the bugs that longer ones found. `.ci/chaos` has the rest.
+//! Short runs of the fault runner, and the bugs that longer ones found. `tests/scenes/scripts.py` has the rest.
 
 mod common;
 
@@ -6,7 +6,7 @@ use std::process::Command;
 
 use common::{Cluster, Load, Signal, signal, skip, tidemark};
 
-/// A run fails if a request takes a second with no fault, so it has a high priority, as in `.ci/chaos`.
+/// A run fails if a request takes a second with no fault, so it has a high priority.
 /// Where the kernel shares time by session, that takes a session of its own. Only root may ask for it.
 fn ahead_of_other_work(command: &Command) -> Command {
     let script = r#"{ echo -15 >/proc/self/autogroup; } 2>/dev/null; exec nice -n -15 "$@""#;

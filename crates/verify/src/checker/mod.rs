@@ -57,6 +57,13 @@ pub enum Rule {
     Protocol,
 }
 
+impl Rule {
+    /// Whether a machine that stalls could break it by itself.
+    fn is_of_timing(self) -> bool {
+        matches!(self, Rule::Progress | Rule::NoRollbackWithoutFault)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Violation {
     pub rule: Rule,
@@ -146,6 +153,10 @@ impl fmt::Display for Report {
         self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
         match self.violations.len() as u64 + self.violations_not_shown {
             0 => f.write_str("no violation"),
+            // Every rule that was broken has a violation among those shown.
+            count if self.violations.iter().all(|violation| violation.rule.is_of_timing()) => {
+                write!(f, "{count} VIOLATIONS, all of timing")
+            }
             count => write!(f, "{count} VIOLATIONS"),
         }
     }
@@ -172,9 +183,9 @@ pub fn check(history: &History) -> Report {
     checker.check_every_shard_commits();
     history.disconnections.iter().for_each(|it| checker.check_disconnection(it));
     let (violations, queues) = queues::check(history);
-    checker.report.violations_not_shown +=
-        violations.len().saturating_sub(MAX_SHOWN_PER_RULE) as u64;
-    checker.report.violations.extend(violations.into_iter().take(MAX_SHOWN_PER_RULE));
+    for Violation { rule, summary, evidence } in violations {
+        checker.flag(rule, &summary, |_| evidence);
+    }
     let tally = &mut checker.report.tally;
     tally.queues = queues;
     (tally.operations, tally.keys) = (checker.ops.len() as u64, keys.len() as u64);
