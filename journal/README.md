@@ -458,6 +458,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | A153 | [An element that is put back into a renamed list passes a chain's hold](bug-A153-put-back-passes-a-chains-hold.md) |
 | A154 | [A chain's trim of gigabytes gets its worker killed twice, and the chain stands in part](bug-A154-chains-trim-hangs-its-worker-twice.md) |
 | A155 | [A conditional `EXPIRE` after a draw hides long members from a chain's check](bug-A155-expiry-after-a-draw-hides-long-members.md) |
+| A195 | [`import` verifies an empty copy if the source's `INFO` lists no database](bug-A195-import-misses-databases-that-info-leaves-out.md) |
+| A196 | [`backup s3://…` succeeds, and writes a local directory named `s3:`](bug-A196-url-is-taken-for-a-local-path.md) |
 | A156 | [Snapshots of different ages are taken for damage, and confirm writes](bug-A156-snapshots-of-different-ages-confirm-writes.md) |
 | A157 | [One `accept lost-commits` gives up both histories, though it names only one](bug-A157-one-accept-gives-up-both-histories.md) |
 | A158 | [A disk of 0.2.0 is overwritten if the snapshots made more changes before the upgrade](bug-A158-snapshots-that-ran-on-0-2-0.md) |
@@ -667,6 +669,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | C29 | [`import` prints the source's password if the server's error repeats it](bug-C29-import-prints-the-sources-password.md) |
 | C30 | [`import` sends the source's password in the clear, if a replica of a TLS master is named by its Unix socket](bug-C30-import-sends-password-in-the-clear.md) |
 | C31 | [`import` sends the source's password in the clear to a TLS master, if the replica hides its settings](bug-C31-import-sends-password-if-config-is-hidden.md) |
+| C32 | [`up` serves protected data to anyone if it is run again without its password](bug-C32-up-again-drops-its-protection.md) |
 | D1a | [Some shards were never compacted](bug-D1a-shards-never-compacted.md) |
 | D1b | [A copy that stalled at times missed every snapshot, and filled its disk](bug-D1b-stalling-copy-never-compacted.md) |
 | D1c | [Every rollback abandoned a snapshot](bug-D1c-rollback-abandons-snapshot.md) |

@@ -10,6 +10,7 @@ mod heap;
 mod import;
 mod init;
 mod node;
+mod paths;
 mod process;
 mod rewind;
 mod status;
@@ -19,7 +20,7 @@ mod up;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tidemark_runtime::Release;
 
 /// A sharded in-memory key-value cluster that recovers every session to an exact prefix.
@@ -107,7 +108,8 @@ fn main() -> ExitCode {
     let is_server =
         |command: std::ffi::OsString| ["serve", "up", "node"].iter().any(|it| command == *it);
     heap::keep_warm(std::env::args_os().nth(1).is_some_and(is_server));
-    let cli = Cli::parse();
+    let matches = paths::refuse_urls(Cli::command()).get_matches();
+    let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     process::raise_file_limit();
     let logs = process::start_logging();
     let result = run(cli.command);

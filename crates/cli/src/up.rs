@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tidemark_node::up::{self, UpOptions};
+use tidemark_node::up::{self, Protection, UpOptions};
 use tidemark_node::{DEFAULT_PORT, Knobs, TlsPaths};
 
 #[derive(clap::Args)]
@@ -54,18 +54,25 @@ struct SecurityArgs {
     // A password keeps out strangers (journal/18-links-over-tcp.md). No gain was measured. It is
     // off because `up` listens only on loopback. Set it if you do not trust the machine's other
     // users.
-    /// Clients must give the password in this file
+    /// Clients must give the password in this file [default: as it was last time, or none]
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
-    /// Named users with limited rights, in the format of Redis's `aclfile` [default: D/users.acl]
+    /// Stop asking for the password of the last run
+    #[arg(long, conflicts_with = "password_file")]
+    no_password: bool,
+    /// Named users with limited rights, in the format of Redis's `aclfile` [default: as it was
+    /// last time, or D/users.acl]
     #[arg(long, value_name = "FILE")]
     acl_file: Option<PathBuf>,
+    /// Go back from the --acl-file of the last run to D/users.acl
+    #[arg(long, conflicts_with = "acl_file")]
+    no_acl_file: bool,
     // These three turn on TLS, so that links cannot be read or taken over
     // (journal/18-links-over-tcp.md). That gain has no figure. It is off because it needs
     // certificates, and an early build peaked at 6.9M operations a second with it, against 9.8M
     // (journal/39-the-first-measurements.md). Turn it on to preload a cluster on a network that
     // you do not trust.
-    /// Use TLS everywhere, trusting this authority (PEM)
+    /// Use TLS everywhere, trusting this authority (PEM) [default: as it was last time, or no TLS]
     #[arg(long, value_name = "FILE", requires_all = ["tls_cert", "tls_key"])]
     tls_ca: Option<PathBuf>,
     /// A certificate that has the DNS name `tidemark`
@@ -74,11 +81,14 @@ struct SecurityArgs {
     /// The certificate's private key
     #[arg(long, value_name = "FILE", requires = "tls_ca")]
     tls_key: Option<PathBuf>,
+    /// Stop using the TLS of the last run
+    #[arg(long, conflicts_with = "tls_ca")]
+    no_tls: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let Args { dir, port, shards, nodes, zones, workers, copies, etcd, tuning, security } = args;
-    let SecurityArgs { password_file, acl_file, tls_ca, tls_cert, tls_key } = security;
+    let SecurityArgs { password_file, acl_file, tls_ca, tls_cert, tls_key, .. } = security;
     let tls = tls_ca.zip(tls_cert.zip(tls_key)).map(|(ca, (cert, key))| TlsPaths { ca, cert, key });
     let options = UpOptions {
         dir,
@@ -89,10 +99,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         workers,
         copies,
         etcd,
-        password_file,
-        acl_file,
-        tls,
+        password_file: protection(password_file, security.no_password),
+        acl_file: protection(acl_file, security.no_acl_file),
+        tls: protection(tls, security.no_tls),
         tuning,
     };
     Ok(up::up(&options)?)
+}
+
+fn protection<T>(given: Option<T>, is_dropped: bool) -> Protection<T> {
+    given.map_or(if is_dropped { Protection::Off } else { Protection::AsBefore }, Protection::On)
 }

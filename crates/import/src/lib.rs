@@ -114,7 +114,6 @@ pub fn import(options: &Options, mut progress: impl FnMut(&Pass)) -> anyhow::Res
     let is_durable = options.target.addr.to_string().ends_with(&format!(":{port}"));
     ensure!(is_durable, "the target must be a gateway's durable port, which is {port}");
     let mut sources = Sources::connect(&options.source).context("cannot read the source")?;
-    // These list no databases, so they would be taken for empty.
     ensure!(
         sources.masters[0].info("tidemark_version")?.is_none(),
         "the source is a Tidemark cluster; use `tidemark backup` and `tidemark restore`"

@@ -161,6 +161,16 @@ impl Server {
         self.call(words![b"SELECT", database.to_string()])
     }
 
+    /// Returns whether the server has such a database.
+    fn try_select(&mut self, database: u32) -> anyhow::Result<bool> {
+        let reply = self.pipeline([words![b"SELECT", database.to_string()]])?.remove(0);
+        let is_selected = error(reply).is_none();
+        if is_selected {
+            self.database = database;
+        }
+        Ok(is_selected)
+    }
+
     pub fn setting(&mut self, name: &str) -> anyhow::Result<Option<String>> {
         let settings: Option<HashMap<String, String>> =
             self.ask(words![b"CONFIG", b"GET", name])?;
@@ -188,8 +198,32 @@ impl Server {
         ranges.into_iter().map(|it| range(parse(it)?)).collect::<Result<_, _>>().map(Some)
     }
 
+    /// The databases that have keys, and about how many. Some servers leave databases out of `INFO`, or
+    /// list them from an old count, so each of the others is scanned for a first key.
+    pub fn key_counts(&mut self) -> anyhow::Result<BTreeMap<u32, u64>> {
+        let mut counts = self.listed_key_counts()?;
+        // A server that takes an impossible number ignores `SELECT`, and has one database.
+        let databases = if self.try_select(i32::MAX as u32)? { 0..1 } else { 0..u32::MAX };
+        for database in databases {
+            if counts.contains_key(&database) {
+                continue;
+            }
+            if !self.try_select(database)? && database > 0 {
+                break;
+            }
+            let mut cursor = Some(0);
+            while let Some(keys) = self.scan(&mut cursor)? {
+                if !keys.is_empty() {
+                    counts.insert(database, keys.len() as u64);
+                    break;
+                }
+            }
+        }
+        Ok(counts)
+    }
+
     /// From lines such as `db0:keys=3,expires=1`.
-    pub fn key_counts(&mut self) -> anyhow::Result<Vec<(u32, u64)>> {
+    fn listed_key_counts(&mut self) -> anyhow::Result<BTreeMap<u32, u64>> {
         let count = |line: &str| {
             let (database, rest) = line.strip_prefix("db")?.split_once(":keys=")?;
             Some((database.parse().ok()?, rest.split(',').next()?.parse().ok()?))

@@ -317,6 +317,18 @@ pub(super) fn require(holds: bool, otherwise: impl Into<String>) -> Result<(), N
     if holds { Ok(()) } else { Err(NodeError::Invalid(otherwise.into())) }
 }
 
+/// Refuses a URL. The file system would take `s3://bucket` for a directory named `s3:`.
+pub fn require_local_path(path: &Path) -> Result<(), NodeError> {
+    let is_scheme = |it: &str| {
+        it.starts_with(|c: char| c.is_ascii_alphabetic())
+            && it.chars().all(|c| c.is_ascii_alphanumeric() || "+-.".contains(c))
+    };
+    require(
+        !path.to_string_lossy().split_once("://").is_some_and(|(scheme, _)| is_scheme(scheme)),
+        "URLs are not supported here; give a path on this machine",
+    )
+}
+
 impl Config {
     pub fn load(path: &Path) -> Result<Config, NodeError> {
         let text = TextFile::read(path).map_err(NodeError::file("read", path))?;
@@ -328,6 +340,11 @@ impl Config {
             config.paths().all(|it| !it.as_os_str().is_empty()),
             format!("{} has an empty path; fill it in, or leave its line out", path.display()),
         )?;
+        for setting in config.paths() {
+            require_local_path(setting).map_err(|error| {
+                NodeError::Invalid(format!("{}: {}: {error}", path.display(), setting.display()))
+            })?;
+        }
         config.anchor_at(path.parent().unwrap_or(&path));
         Ok(config)
     }

@@ -40,7 +40,9 @@ use std::{fmt, io};
 pub(crate) use child::open_store;
 pub use child::{serve, spawn_coordinator};
 pub use cluster::{Cluster, Machine, read_password};
-pub use config::{Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, OnCrash, TlsPaths};
+pub use config::{
+    Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, OnCrash, TlsPaths, require_local_path,
+};
 pub use processes::{Process, ProcessList, State};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};

@@ -48,10 +48,43 @@ pub struct UpOptions {
     // journal entry covers it.
     pub copies: Option<usize>,
     pub etcd: Option<Vec<String>>,
-    pub password_file: Option<PathBuf>,
-    pub acl_file: Option<PathBuf>,
-    pub tls: Option<TlsPaths>,
+    pub password_file: Protection<PathBuf>,
+    pub acl_file: Protection<PathBuf>,
+    pub tls: Protection<TlsPaths>,
     pub tuning: Knobs,
+}
+
+/// A setting that guards the data. It stays from run to run, so that a forgotten flag opens nothing.
+#[derive(Clone, Debug)]
+pub enum Protection<T> {
+    AsBefore,
+    On(T),
+    Off,
+}
+
+impl<T: Clone> Protection<T> {
+    /// `flags` are the one that sets it and the one that drops it.
+    fn resolve(
+        &self,
+        before: Option<&T>,
+        files_of: fn(&T) -> Vec<&PathBuf>,
+        [on, off]: [&str; 2],
+    ) -> Result<Option<T>, NodeError> {
+        match self {
+            Protection::On(given) => Ok(Some(given.clone())),
+            Protection::Off => Ok(None),
+            Protection::AsBefore => {
+                match before.into_iter().flat_map(files_of).find(|file| !file.exists()) {
+                    Some(file) => Err(NodeError::Invalid(format!(
+                        "this cluster last ran with {on}, and {} is gone; give {on} again, or \
+                         {off} to run without that protection",
+                        file.display()
+                    ))),
+                    None => Ok(before.cloned()),
+                }
+            }
+        }
+    }
 }
 
 /// Founds or recovers the cluster in `options.dir`, and runs it until SIGINT, SIGTERM or SIGHUP.
@@ -66,10 +99,6 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let config = plan(options, remembered(dir)?)?;
     let points = note.points();
     note.write(&Description::of(&config));
-    let was_guarded = remembered(dir)?.is_some_and(|old| old.password_file.is_some());
-    if was_guarded && config.password_file.is_none() {
-        tracing::warn!("this cluster last ran with --password-file, and now asks for no password");
-    }
     let is_first_run = !dir.join(CONFIG_FILE).exists();
     check_store(dir, &config)?;
     let left_out = dir.join(format!("node-{}", config.nodes.len()));
@@ -191,6 +220,21 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
         zone: zone_of(index),
         ..NodeConfig::default()
     };
+    let password_file = options.password_file.resolve(
+        old.as_ref().and_then(|old| old.password_file.as_ref()),
+        |file| vec![file],
+        ["--password-file", "--no-password"],
+    )?;
+    let acl_file = options.acl_file.resolve(
+        old.as_ref().and_then(|old| old.acl_file.as_ref()),
+        |file| vec![file],
+        ["--acl-file", "--no-acl-file"],
+    )?;
+    let tls = options.tls.resolve(
+        old.as_ref().and_then(|old| old.tls.as_ref()),
+        |tls| vec![&tls.ca, &tls.cert, &tls.key],
+        ["--tls-ca", "--no-tls"],
+    )?;
     let (name, old_etcd) = old.map(|old| (old.name, old.etcd)).unzip();
     let mut config = Config {
         name: name.unwrap_or_else(|| format!("up-{:016x}", rand::random::<u64>())),
@@ -198,9 +242,9 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
         copies: Some(copies),
         port: options.port,
         etcd: options.etcd.clone().or(old_etcd).unwrap_or_default(),
-        password_file: options.password_file.clone(),
-        acl_file: options.acl_file.clone(),
-        tls: options.tls.clone(),
+        password_file,
+        acl_file,
+        tls,
         tuning: options.tuning.clone(),
         nodes: (0..nodes).map(node).collect(),
         ..Config::default()
