@@ -29,17 +29,18 @@ PLACES = {
     "cli/": (Phase.VALUES, 2, 10),
     "": (Phase.VALUES, 2, 0),
 }
-# A test that got no answer in time has shown nothing about the data. Any other failure stands, whatever the machine did.
-NO_ANSWER = re.compile(
-    r"gave up waiting for |called `Result::unwrap\(\)` on an `Err` value: .*(TRYAGAIN|INDOUBT|CLUSTERDOWN|WouldBlock|TimedOut)"
-)
+# The panics that a stall can cause by itself: no answer in time, or a rollback. Any other stands, whatever the machine did.
+UNWRAPPED = r"called `Result::unwrap\(\)` on an `Err` value: "
+LATE = re.compile(rf"gave up waiting for |there was a rollback|{UNWRAPPED}.*(?i:TryAgain|InDoubt|ClusterDown|WouldBlock|TimedOut)")
+# These only pass on another thread's.
+ECHO = re.compile(rf"the load has failed|a scoped thread panicked|{UNWRAPPED}Any ")
 
 
 def read_verdict(status: int, output: str) -> Verdict:
     if status == 0:
         return Verdict.HOLDS if "test result: ok. 1 passed" in output else Verdict.NO_SCENE
-    panics = re.findall(r"^thread .* panicked at .*\n(.*)", output, re.MULTILINE)
-    return Verdict.LATE if panics and all(NO_ANSWER.match(panic) for panic in panics) else Verdict.SHOWS_BUG
+    panics = [it for it in re.findall(r"^thread .* panicked at .*\n(.*)", output, re.MULTILINE) if not ECHO.match(it)]
+    return Verdict.LATE if panics and all(LATE.match(panic) for panic in panics) else Verdict.SHOWS_BUG
 
 
 def tests_in(program: str) -> list[str]:

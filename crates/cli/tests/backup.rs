@@ -121,7 +121,7 @@ fn no_backup_taken_under_load_has_a_credit_without_its_debit() {
     let rates = ["1MiB", "1GiB", "2MiB", "1GiB", "4MiB", "1GiB"].into_iter().enumerate();
     let backups: Vec<_> = rates.map(|(n, rate)| back_up(&source, &format!("b{n}"), rate)).collect();
     trades.finish().unwrap();
-    assert_eq!(source.status().worldline(), 1);
+    source.status().assert_no_rollback();
 
     let (target, mut rounds) = (Cluster::up("--shards 5 --workers 2"), Vec::new());
     for backup in backups {
@@ -255,7 +255,7 @@ fn a_backup_that_hangs_or_dies_holds_up_no_commit_and_no_later_backup() {
     drop(killed);
     back_up(&cluster, "after", "1GiB");
     assert!(spawn(&cluster, "restore --check", &dir).refusal().contains("not a finished backup"));
-    assert_eq!(cluster.status().worldline(), 1);
+    cluster.status().assert_no_rollback();
 }
 
 /// Each key's type, deadline and contents.

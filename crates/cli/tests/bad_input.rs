@@ -110,7 +110,7 @@ fn a_directory_in_use_is_refused_and_its_cluster_goes_on() {
     let other_ports = Ports::reserve();
     let second = Running::spawn(cluster.command(&format!("up --port {}", other_ports.first)));
     assert_says(&second.refusal(), &format!("supervisor, pid {}", cluster.running().pid()));
-    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+    cluster.wait_until_healthy().assert_no_rollback();
 }
 
 #[test]

@@ -138,7 +138,7 @@ fn a_node_can_be_drained_though_no_other_can_take_its_copies() {
     let on_node_2 = cluster.status().pids_where(|process| process["node"] == 2);
     on_node_2.into_iter().for_each(|pid| signal(pid, Signal::KILL));
     load.finish();
-    assert_eq!(cluster.status().worldline(), 1);
+    cluster.status().assert_no_rollback();
 }
 
 #[test]

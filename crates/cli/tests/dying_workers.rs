@@ -20,7 +20,7 @@ fn count_through(shape: &str, sent: Signal, victims: usize) {
         eventually("them to die", || !victims.iter().any(|&&pid| is_alive(pid)));
         assert_eq!(client.counters(SHARDS), [round; SHARDS]);
     }
-    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+    cluster.wait_until_healthy().assert_no_rollback();
     cluster.stop();
     cluster.start("");
     assert_eq!(cluster.connect().counters(SHARDS), [3; SHARDS]);
@@ -78,7 +78,7 @@ fn a_large_uncommitted_value_outlives_its_worker() {
     client.call::<()>(&format!("SET {key} {}", "x".repeat(10 << 20))).unwrap();
     cluster.kill("worker");
     assert_eq!(client.call(&format!("STRLEN {key}")), Ok(10 << 20));
-    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+    cluster.wait_until_healthy().assert_no_rollback();
 }
 
 #[test]

@@ -38,7 +38,7 @@ fn losing_the_leading_coordinator_costs_no_rollback() {
     let after = cluster.wait_until_healthy().column("committed");
     assert!(cut.iter().zip(&after).all(|(then, now)| then <= now), "{cut:?}, then {after:?}");
     load.finish();
-    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+    cluster.wait_until_healthy().assert_no_rollback();
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn losing_any_member_of_etcd_costs_no_rollback() {
     signal(etcd.pid(etcd.leader()), Signal::KILL);
     wait_for_commits(&cluster);
     let rounds = load.finish();
-    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+    cluster.wait_until_healthy().assert_no_rollback();
 
     cluster.crash();
     cluster.start("");
@@ -105,7 +105,7 @@ fn nodes_join_drain_and_return_under_load_with_no_rollback() {
     fleet.run("drain --undo 1");
     fleet.wait_until_it_owns_shards(1);
     load.finish();
-    assert_eq!(Status::wait_until_healthy(|| fleet.status()).worldline(), 1);
+    Status::wait_until_healthy(|| fleet.status()).assert_no_rollback();
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn a_node_that_is_drained_stopped_and_deleted_from_the_config_is_no_longer_liste
     fleet.configure("", 3);
     let is_forgotten = |status: &Status| status.is_healthy() && status.0["draining"][0].is_null();
     let status = wait_for("it to be forgotten", || Some(fleet.status()).filter(is_forgotten));
-    assert_eq!(status.worldline(), 1);
+    status.assert_no_rollback();
 }
 
 #[test]
@@ -133,7 +133,7 @@ fn restarting_each_node_in_turn_under_load_loses_nothing() {
         let load = Load::start(&fleet.0.gateway((id + 1) % 3), SHARDS);
         nodes[usize::from(id)].stop();
         nodes[usize::from(id)] = fleet.spawn(id);
-        assert_eq!(Status::wait_until_healthy(|| fleet.status()).worldline(), 1);
+        Status::wait_until_healthy(|| fleet.status()).assert_no_rollback();
         load.finish();
     }
 }
@@ -300,7 +300,7 @@ fn with_one_copy_a_drained_node_takes_nothing_with_it() {
     let load = Load::start(&cluster.gateway(0), SHARDS);
     assert!(Running::spawn(cluster.command("drain 2")).wait_for_exit().success());
     let rounds = load.finish();
-    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+    cluster.wait_until_healthy().assert_no_rollback();
     assert!(Running::spawn(cluster.command("drain 9")).refusal().contains("there is no node 9"));
     cluster.crash();
     fs::rename(cluster.dir().join("node-2"), cluster.scratch().join("gone")).unwrap();

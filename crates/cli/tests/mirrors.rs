@@ -36,6 +36,6 @@ fn a_dead_worker_a_backup_and_a_clean_stop_lose_nothing_with_mirrors() {
     cluster.stop();
     cluster.start(&format!("{SHAPE} --lease-ms 3000 --mirrors false"));
     assert_eq!(cluster.connect().counters(SHARDS), [rounds; SHARDS]);
-    assert_eq!(cluster.status().worldline(), 1);
+    cluster.status().assert_no_rollback();
     assert!(cluster.status().shards().iter().all(|it| !it["mirror"].is_u64()));
 }

@@ -301,7 +301,7 @@ fn a_busy_workers_shards_shift_with_no_rollback_and_stay_shifted_through_a_resta
     });
     count(&mut client);
     client.commit();
-    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+    cluster.wait_until_healthy().assert_no_rollback();
 
     cluster.crash();
     cluster.start(flags);
@@ -363,5 +363,5 @@ fn restart_each_relay(on_crash: &str, links: usize) {
         load.wait_for_progress();
     }
     load.finish();
-    assert_eq!(cluster.status().worldline(), 1);
+    cluster.status().assert_no_rollback();
 }

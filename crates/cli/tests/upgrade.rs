@@ -116,7 +116,7 @@ fn upgrade_node_by_node(top: &str) {
             node.stop();
             *node = NEXT.node(&fleet, id);
             let status = fleet.wait_until_healthy();
-            assert_eq!(status.worldline(), 1, "there was a rollback");
+            status.assert_no_rollback();
             let (done, left) = [0, 1, 2].split_at(id + 1);
             assert_eq!(status.0["releases"][&next], json!(done));
             if !left.is_empty() {
@@ -130,7 +130,7 @@ fn upgrade_node_by_node(top: &str) {
     assert!(NEXT.run(&fleet, "status").contains(&format!("\nrelease {next}\n")));
     assert_eq!(fleet.0.connect().counters(SHARDS), [counted; SHARDS]);
     fleet.0.connect().call::<()>(&format!("SESSION DO {token} INCR gold")).unwrap();
-    assert_eq!(fleet.wait_until_healthy().worldline(), 1, "there was a rollback");
+    fleet.wait_until_healthy().assert_no_rollback();
 }
 
 #[test]

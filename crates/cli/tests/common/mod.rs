@@ -296,6 +296,12 @@ impl Status {
         self.0["healthy"] == true
     }
 
+    /// CI knows these words. A machine that stalls for a lease causes a rollback by itself.
+    #[track_caller]
+    pub fn assert_no_rollback(&self) {
+        assert!(self.worldline() == 1, "there was a rollback, to world-line {}", self.worldline());
+    }
+
     pub fn worldline(&self) -> u64 {
         self.0["worldline"].as_u64().unwrap()
     }

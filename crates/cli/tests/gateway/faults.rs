@@ -146,7 +146,7 @@ fn a_token_outlives_the_gateway_that_ran_its_command() {
     signal(pid(&cluster, "gateway", 0), Signal::KILL);
     assert_eq!(other.with_token("RETRY", &mut token, "INCRBY {a} 7"), ":7");
     assert_eq!(other.with_token("DO", &mut token, "GET {a}"), "7");
-    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+    cluster.wait_until_healthy().assert_no_rollback();
 }
 
 #[test]

@@ -38,7 +38,7 @@ fn too_much_work_takes_a_number_changes_nothing_and_costs_no_rollback() {
         client.call(&format!("GET {{set}}gold; {short}; {short}; {short}; INCR {{set}}gold"));
     assert_eq!(replies, "$-1; [0 []]; [0 []]; [0 []]; :1");
     assert_eq!(client.call("SESSION WAIT 30000"), ":7");
-    assert_eq!(cluster.wait_until_healthy().worldline(), 1);
+    cluster.wait_until_healthy().assert_no_rollback();
 }
 
 #[test]

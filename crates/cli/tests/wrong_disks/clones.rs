@@ -30,7 +30,7 @@ fn a_second_node_can_take_neither_the_disk_nor_the_id_of_one_that_runs() {
     let empty = spawn_node(&cluster, "second", 1, &elsewhere);
     wait_until_it_says(&empty, "worker 0 of node 1 is already running");
     load.finish();
-    assert_eq!(Status::wait_until_healthy(|| status_of_nodes(&cluster)).worldline(), 1);
+    Status::wait_until_healthy(|| status_of_nodes(&cluster)).assert_no_rollback();
 }
 
 /// It listens elsewhere, as another machine would with `listen = "0.0.0.0"`.
@@ -42,7 +42,7 @@ fn a_second_node_cannot_take_the_id_of_one_that_runs_by_giving_the_same_address(
     let second = spawn_node(&cluster, "second", 1, elsewhere);
     wait_until_it_says(&second, "of node 1 is already running, on another machine");
     load.finish();
-    assert_eq!(Status::wait_until_healthy(|| status_of_nodes(&cluster)).worldline(), 1);
+    Status::wait_until_healthy(|| status_of_nodes(&cluster)).assert_no_rollback();
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn a_cloned_node_never_joins_but_the_node_itself_may_move() {
     let mut moved = spawn_node(&cluster, "moved", 1, &port);
     moved.wait_until_ready();
     assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
-    assert_eq!(status_of_nodes(&cluster).worldline(), 1);
+    status_of_nodes(&cluster).assert_no_rollback();
 }
 
 #[test]
@@ -190,7 +190,7 @@ fn a_clone_never_takes_the_originals_store_in_etcd_but_the_original_may_change_i
     let texts = labels.each_ref().map(|path| fs::read(path).unwrap());
     labels.iter().for_each(|path| fs::remove_file(path).unwrap());
     assert!(clone.refusal(THREE_NODES).contains("the store in etcd is in use"));
-    assert_eq!(original.wait_until_healthy().worldline(), 1);
+    original.wait_until_healthy().assert_no_rollback();
 
     labels.iter().zip(texts).for_each(|(path, text)| fs::write(path, text).unwrap());
     original.crash();
