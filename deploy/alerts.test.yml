@@ -81,3 +81,19 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations:
               summary: A chain has waited for over ten seconds. `tidemark status` says which shards cannot take writes.
+
+  - name: a worker at its memory limit pages, whoever leads, until it has room
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_worker_memory_full{instance="a",node="2",worker="0"}', values: 0x4 stale}
+      - {series: 'tidemark_worker_memory_full{instance="a",node="2",worker="1"}', values: 0 0 1 1 1 stale}
+      - {series: 'tidemark_worker_memory_full{instance="b",node="2",worker="1"}', values: _x5 1 1 0x4}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: TidemarkMemoryFull}
+      - eval_time: 75s
+        alertname: TidemarkMemoryFull
+        exp_alerts:
+          - exp_labels: {severity: page, node: "2", worker: "1"}
+            exp_annotations:
+              summary: Worker 1 of node 2 is at its memory limit, and refuses writes. Delete keys, raise `max_memory` or add a node.
+      - {eval_time: 3m, alertname: TidemarkMemoryFull}

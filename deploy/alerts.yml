@@ -31,6 +31,13 @@ groups:
         annotations:
           summary: "{{ $value }} shards refuse writes, because their disks are full or failing"
 
+      - alert: TidemarkMemoryFull
+        expr: max by (node, worker) (tidemark_worker_memory_full) == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "Worker {{ $labels.worker }} of node {{ $labels.node }} is at its memory limit, and refuses writes. Delete keys, raise `max_memory` or add a node."
+
       # These two counts move between nodes, and are absent in an outage. So each is joined up, and
       # keeps its last value meanwhile.
       - record: tidemark:rollbacks:last

@@ -303,6 +303,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 655 | [What a disk of 0.2.0 proves](655-evidence-on-the-disks-of-0-2-0.md) |
 | 612 | [A case measures the stall that excuses it](612-measuring-a-survivors-stall.md) |
 | 635 | [Telling a damaged shard from an old one](635-damaged-or-old.md) |
+| 740 | [A full worker](740-a-full-worker.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 | 570 | [Why one copy cannot hide a stalled disk](570-why-one-copy-cannot-hide-a-stall.md) |
 
@@ -625,6 +626,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B155 | [An old etcd from after the histories parted erases the commits of a node that is off](bug-B155-etcd-from-after-the-parting-erases-notes.md) |
 | B156 | [A stop that begins seconds later still cuts a slow pipeline](bug-B156-later-stop-cuts-a-slow-pipeline.md) |
 | B149 | [A restart parts a transaction from its watch on a gateway's ports](bug-B149-restart-parts-a-watch-at-a-gateway.md) |
+| B180 | [A cluster that refuses every write for memory is `healthy`](bug-B180-full-cluster-is-healthy.md) |
 | B151 | [A clean stop cuts a slow pipeline, and it runs twice](bug-B151-clean-stop-cuts-a-slow-pipeline.md) |
 | B135 | [A replay of `run` admits a second call, so a credit runs behind its failed debit](bug-B135-replay-admits-a-second-call.md) |
 | B136 | [A restored hold of a finished chain sets another chain's clock back](bug-B136-stale-hold-ends-a-lease-early.md) |

@@ -246,8 +246,9 @@ class Cluster:
         return json.loads(done.stdout) if done.stdout else {"healthy": False, "processes": [], "shards": []}
 
     def wait_healthy(self, seconds=30):
+        """As the promises mean it: a worker at its memory limit does not count."""
         try:
-            return until(lambda: (status := self.status())["healthy"] and status, seconds, "`healthy`")
+            return until(lambda: ((status := self.status())["healthy"] or status.get("healthy_but_for_memory")) and status, seconds, "`healthy`")
         except AssertionError as error:
             error.add_note(f"load average {os.getloadavg()[0]:.0f}, problems: {self.status().get('problems', [])[:5]}")
             raise

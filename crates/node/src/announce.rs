@@ -68,7 +68,9 @@ fn wait(cluster: &Cluster, nodes: &[NodeId], list: &ProcessList) -> usize {
         let mut report = Report::new(list.processes(), status.map_err(|error| error.to_string()));
         serving_since =
             report.every_shard_serves().then(|| serving_since.unwrap_or(Instant::now()));
-        if serving_since.is_some_and(|at| report.is_healthy() || at.elapsed() > SETTLE_TIMEOUT) {
+        if serving_since
+            .is_some_and(|at| report.is_healthy_but_for_memory() || at.elapsed() > SETTLE_TIMEOUT)
+        {
             report.problems =
                 nodes.iter().filter_map(|&node| mute_gateway(cluster, node)).collect();
             if let Some(status) = report.status.as_ref().filter(|_| report.problems.is_empty()) {

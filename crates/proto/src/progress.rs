@@ -66,6 +66,18 @@ pub struct ProgressReport {
     pub gateways: Vec<(GatewayReport, Duration)>,
     /// Sent with `states`: how long a trial write to its disk has hung or failed, with no other progress.
     pub disk_failing_for: Option<Duration>,
+    /// Sent with `states`.
+    pub memory: Option<WorkerMemory>,
+}
+
+/// A worker's memory, as `max_memory` counts it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerMemory {
+    pub used_bytes: u64,
+    /// Its share of its node's `max_memory`.
+    pub limit_bytes: Option<u64>,
+    /// It refuses writes for want of memory, or has lately done so and has little more room now.
+    pub is_full: bool,
 }
 
 /// The part of a [`ProgressReport`] that commits wait for. It may come late, twice or out of order.

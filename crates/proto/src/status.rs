@@ -7,15 +7,18 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::{NodeId, ShardId, Version, WallTime, WorldLine};
 
 use crate::{
-    Member, Mirroring, Phase, Placement, Readings, Settings, ShardState, Stage, WorkerId, Zone,
+    Member, Mirroring, Phase, Placement, Readings, Settings, ShardState, Stage, WorkerId,
+    WorkerMemory, Zone,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
-    /// Every shard serves and has its full number of copies.
+    /// Every shard serves and has its full number of copies. This leaves out the next two fields.
     pub healthy: bool,
     /// Why writes would fail at some gateways, even if the shards are healthy. It has the first few.
     pub gateway_problems: Vec<(NodeId, String)>,
+    /// The first few workers that are at their memory limits.
+    pub full_workers: Vec<(WorkerId, WorkerMemory)>,
     pub worldline: WorldLine,
     pub settings: Settings,
     /// The node of the coordinator that leads.
@@ -67,6 +70,8 @@ pub struct WorkerStatus {
     pub zone: Option<Zone>,
     /// If its machine is slow or keeps pausing, how long that must now be well before it has shards again.
     pub out_for: Option<Duration>,
+    /// Unknown while it is down, and until it has reported.
+    pub memory: Option<WorkerMemory>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

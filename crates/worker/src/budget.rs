@@ -85,6 +85,8 @@ pub(super) struct Budget {
     pub is_pressed_for_disk: bool,
     /// Whether a request has been undone for want of room since then.
     pub has_lacked_disk: bool,
+    /// Whether it has been past its memory limit, or a write has not fitted, since it last reported.
+    pub has_lacked_memory: bool,
     /// No chain can end during a restore, so the restore's own requests must not wait for one.
     pub is_restoring: bool,
     pub removals: Removals,
@@ -109,6 +111,7 @@ impl Budget {
         let signed = |bytes| isize::try_from(bytes).unwrap_or(isize::MAX);
         let usage = max_bytes.map_or(Usage::default(), |_| usage());
         self.free_bytes = max_bytes.map(|most| signed(most) - signed(usage.bytes));
+        self.has_lacked_memory |= self.is_out_of_memory();
         let excess = usage.bytes.saturating_sub(max_bytes.unwrap_or(0));
         let is_new = replace(&mut self.holding, (max_bytes, usage.shards)) != self.holding;
         self.inherited_bytes = if is_new && excess > MEMORY_SLACK_BYTES {

@@ -490,6 +490,7 @@ impl Worker {
         self.replication.send_jobs(cx, now);
         ownership::update_stages(cx, now, self.feeder.expects_mirror());
         let sources = Sources {
+            has_lacked_memory: &mut self.requests.budget.has_lacked_memory,
             ownership: &self.ownership,
             subscribers: &mut self.subscribers,
             unreached: &self.replication.unreached,

@@ -2,6 +2,13 @@
 //!
 //! It has the shards' data, scripts and receipts, and the subscriptions. Watches take only what those
 //! leave free, and give way as they grow, so a watch that was abandoned never costs a write.
+//!
+//! A worker is *full* from when it refuses writes for want of memory until there is room again.
+
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+use tidemark_proto::WorkerMemory;
 
 use crate::context::Context;
 
@@ -12,6 +19,11 @@ const SUBSCRIPTION_DIVISOR: usize = 4;
 const RESERVE_BYTES: usize = 256 << 10;
 /// With any limit or none.
 const MAX_WATCH_BYTES: usize = 128 << 20;
+/// A worker has clear room if one part in this many of its limit is free.
+const CLEAR_ROOM_DIVISOR: usize = 16;
+/// With less room it stays full until it has refused nothing for this long. Keys that expire or are
+/// consumed keep a full worker crossing its limit.
+const FULL_LASTS: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Usage {
@@ -32,6 +44,35 @@ impl Usage {
             usage.shards += 1;
         }
         usage
+    }
+}
+
+/// Whether the worker is full.
+#[derive(Default)]
+pub(super) struct Fullness {
+    until: Time,
+}
+
+impl Fullness {
+    /// `has_lacked` is whether it has been past the limit, or a write has not fitted, since the last
+    /// review. A write that does not fit into clear room is too large, and says nothing of the worker.
+    pub fn review(
+        &mut self,
+        now: Time,
+        used_bytes: usize,
+        limit_bytes: Option<usize>,
+        has_lacked: bool,
+    ) -> WorkerMemory {
+        match limit_bytes.filter(|limit| used_bytes > limit - limit / CLEAR_ROOM_DIVISOR) {
+            Some(limit) if has_lacked || used_bytes > limit => self.until = now + FULL_LASTS,
+            Some(_) => {}
+            None => self.until = now,
+        }
+        WorkerMemory {
+            used_bytes: used_bytes as u64,
+            limit_bytes: limit_bytes.map(|it| it as u64),
+            is_full: now < self.until,
+        }
     }
 }
 
@@ -75,6 +116,36 @@ fn level(mut sizes: Vec<usize>, mut room: usize) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// What a worker with a limit of 1,600 says each second, given its use and whether it has lacked room.
+    fn fullness(seconds: &[(usize, bool)]) -> Vec<u8> {
+        let (mut fullness, mut now) = (Fullness::default(), Time::default());
+        let review = |&(used_bytes, has_lacked): &(usize, bool)| {
+            now = now + Duration::from_secs(1);
+            u8::from(fullness.review(now, used_bytes, Some(1600), has_lacked).is_full)
+        };
+        seconds.iter().map(review).collect()
+    }
+
+    #[test]
+    fn a_worker_is_full_only_once_it_refuses_writes_near_its_limit() {
+        assert_eq!(fullness(&[(1600, false), (100, true), (1601, false)]), [0, 0, 1]);
+        assert_eq!(fullness(&[(1550, false), (1550, true)]), [0, 1]);
+    }
+
+    #[test]
+    fn a_worker_that_hovers_at_its_limit_stays_full() {
+        let hovering = [(1601, true), (1590, false), (1580, false), (1599, true)].repeat(5);
+        assert_eq!(fullness(&hovering), [1; 20]);
+    }
+
+    #[test]
+    fn clear_room_ends_that_at_once_and_a_little_room_does_once_it_has_lasted() {
+        assert_eq!(fullness(&[(1601, true), (1500, true), (1599, false)]), [1, 0, 0]);
+        let mut seconds = [(1599, false); 6];
+        seconds[0] = (1601, true);
+        assert_eq!(fullness(&seconds), [1, 1, 1, 1, 1, 0]);
+    }
 
     #[test]
     fn only_the_shards_with_most_watches_lose_any() {

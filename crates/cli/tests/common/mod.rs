@@ -280,6 +280,7 @@ impl From<Output> for Status {
 }
 
 impl Status {
+    /// As the procedures do, for which a worker at its memory limit is no cause.
     pub fn wait_until_healthy(ask: impl Fn() -> Status) -> Status {
         let mut problems = Value::Null;
         wait_for("a healthy cluster", || {
@@ -288,7 +289,7 @@ impl Status {
                 problems = status.0["problems"].clone();
                 println!("problems: {problems}");
             }
-            status.is_healthy().then_some(status)
+            (status.is_healthy() || status.0["healthy_but_for_memory"] == true).then_some(status)
         })
     }
 

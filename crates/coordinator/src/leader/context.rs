@@ -11,6 +11,7 @@ use tidemark_dpr::{
 };
 use tidemark_proto::{
     Change, CopyQuorum, Join, Phase, Placement, Revision, ShardState, Step, View, WorkerId,
+    WorkerMemory,
 };
 
 use super::disks::Disks;
@@ -269,6 +270,12 @@ impl Context {
         let Placement { owner, copies, .. } = self.placement(shard);
         let is_fit = |node| self.is_fit(now, self.view.layout.worker_on(node, shard));
         copies.iter().any(|&it| it != *owner && !self.sickness.is_out(now, it) && is_fit(it))
+    }
+
+    /// What a worker that is up has last said of its memory.
+    pub fn memory_of(&self, now: Time, worker: WorkerId) -> Option<WorkerMemory> {
+        let memory = self.roster.admitted(&self.view.layout, worker)?.memory;
+        memory.filter(|_| self.roster.is_up(now, &self.view.layout, worker))
     }
 
     pub fn is_fit(&self, now: Time, worker: WorkerId) -> bool {

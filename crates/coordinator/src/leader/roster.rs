@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Incarnation, NodeId, Time, WorldLine};
-use tidemark_proto::{Join, Layout, Link, Member, ProgressReport, Revision, View, WorkerId, Zones};
+use tidemark_proto::{
+    Join, Layout, Link, Member, ProgressReport, Revision, View, WorkerId, WorkerMemory, Zones,
+};
 
 use super::failures::{Evidence, Excuse};
 
@@ -70,6 +72,7 @@ pub(super) struct Presence {
     /// Whether its grants come too late to be of use, through whoever's fault.
     lacks_lease: bool,
     pub disk_failing_for: Duration,
+    pub memory: Option<WorkerMemory>,
     /// Its count of the work done on loads, and when that last changed.
     pub work_done: (u64, Time),
     /// The first revision that records that process.
@@ -214,6 +217,7 @@ impl Roster {
         (presence.heard, presence.is_stopping) = (now, report.is_stopping);
         presence.note_link(now, report.is_link_slow);
         (presence.is_rerouting, presence.lacks_lease) = (report.is_rerouting, report.lacks_lease);
+        presence.memory = report.memory.or(presence.memory);
         presence.disk_failing_for = report.disk_failing_for.unwrap_or(presence.disk_failing_for);
         presence.has_waiters = report.awaited.next().next() >= report.highest;
         if let Some(count) = report.work_done.filter(|&count| count != presence.work_done.0) {

@@ -19,6 +19,8 @@ use crate::lost::LostOperations;
 
 /// How many shards an answer to `GetHealth` describes.
 const MAX_TROUBLED_SHARDS: usize = 16;
+/// How many workers at their memory limits a status names.
+const MAX_FULL_WORKERS: usize = 16;
 /// How many rollbacks a status describes.
 pub(super) const MAX_ROLLBACKS: usize = 16;
 
@@ -99,18 +101,23 @@ impl Reporter<'_> {
             is_up: self.cx.roster.is_up(now, layout, worker),
             out_for: self.cx.sickness.out_for(now, worker.node),
             zone: self.cx.announced.zones.of(worker.node).cloned(),
+            memory: self.cx.memory_of(now, worker),
         });
+        let workers: Vec<_> = workers.collect();
+        let full = workers.iter().filter_map(|it| Some((it.worker, it.memory?)));
+        let full = full.filter(|(_, memory)| memory.is_full).take(MAX_FULL_WORKERS);
         let draining = layout.nodes.iter().filter(|(_, node)| node.is_draining);
         ClusterStatus {
             healthy: !self.is_rolling_back && shards.iter().all(|shard| shard.problem.is_none()),
             gateway_problems: self.notes.gateways.problems(self.cx, now),
+            full_workers: full.collect(),
             worldline: self.cx.announced.frontier.worldline,
             settings: self.cx.announced.settings.clone(),
             leader: self.cx.config.node,
             draining: draining.map(|(&id, _)| id).collect(),
             last_witnesses: self.marks.last_witnesses(self.cx),
             uninformed: self.marks.uninformed(self.cx),
-            workers: workers.collect(),
+            workers,
             shards,
             readings: self.notes.readings.clone(),
             lost_operations: self.lost.total(),

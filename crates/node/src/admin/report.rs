@@ -5,10 +5,13 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use hyper::{Request, header};
 use serde_json::{Value, json};
 use tidemark_dpr::{NodeId, ShardId};
-use tidemark_proto::{ChainCounts, ClusterStatus, Mirroring, ShardStatus, WorkerId, Zone};
+use tidemark_proto::{
+    ChainCounts, ClusterStatus, Mirroring, ShardStatus, WorkerId, WorkerMemory, Zone,
+};
 use tidemark_runtime::Clock;
 
 use super::{ASK_TIMEOUT, Admin};
@@ -79,12 +82,19 @@ impl Report {
         if problems.is_empty() && !status.as_ref().is_ok_and(|status| status.healthy) {
             problems.push("the coordinator is still settling the shards".into());
         }
+        problems.extend(status.iter().flat_map(|it| &it.full_workers).map(memory_problem));
         processes.retain(|process| process.state != State::Gone);
         Report { processes, status: status.ok(), problems }
     }
 
     pub fn is_healthy(&self) -> bool {
         self.problems.is_empty()
+    }
+
+    /// What a start, a restart or an upgrade waits for. A full worker puts no data at risk, and
+    /// those may be how its limit is raised.
+    pub fn is_healthy_but_for_memory(&self) -> bool {
+        self.status.as_ref().is_some_and(|it| it.full_workers.len() == self.problems.len())
     }
 
     pub fn shards(&self) -> &[ShardStatus] {
@@ -170,6 +180,7 @@ impl Report {
         };
         json!({
             "healthy": self.is_healthy(),
+            "healthy_but_for_memory": self.is_healthy_but_for_memory(),
             "worldline": status.map_or(0, |status| status.worldline.0),
             "leader": status.map(|status| status.leader),
             "draining": status.map_or(&[][..], |status| &status.draining),
@@ -245,6 +256,15 @@ fn gateway_problems(status: &ClusterStatus, processes: &[Process]) -> Vec<String
     };
     let others = status.gateway_problems.iter().filter(|(node, _)| !is_named(*node));
     others.map(|(_, problem)| problem.clone()).collect()
+}
+
+fn memory_problem((worker, memory): &(WorkerId, WorkerMemory)) -> String {
+    format!(
+        "{worker} is at its memory limit, with {} of {}, and refuses writes that add data; delete \
+         some keys, raise `max_memory` or add a node",
+        ByteSize(memory.used_bytes),
+        ByteSize(memory.limit_bytes.unwrap_or_default()),
+    )
 }
 
 /// One line for each problem, however many shards have it.

@@ -8,7 +8,10 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use tidemark_proto::{ChainCounts, ClusterStatus, Latencies, Readings, ShardState, ShardStatus};
+use tidemark_proto::{
+    ChainCounts, ClusterStatus, Latencies, Readings, ShardState, ShardStatus, WorkerMemory,
+    WorkerStatus,
+};
 use tidemark_runtime::Clock;
 
 use crate::{Process, State};
@@ -27,6 +30,7 @@ pub fn render(processes: &[Process], status: Option<&ClusterStatus>) -> String {
     registry.register("leader", "Whether this node's coordinator leads", leads);
     if let Some(status) = status {
         cluster(registry, status);
+        memory(registry, &status.workers);
         readings(registry, &status.readings);
         shards(registry, &status.shards);
         shard_states(registry, &status.shards);
@@ -38,10 +42,12 @@ pub fn render(processes: &[Process], status: Option<&ClusterStatus>) -> String {
 }
 
 fn cluster(registry: &mut Registry, status: &ClusterStatus) {
-    let healthy = ConstGauge::new(i64::from(status.healthy && status.gateway_problems.is_empty()));
+    let is_healthy =
+        status.healthy && status.gateway_problems.is_empty() && status.full_workers.is_empty();
+    let healthy = ConstGauge::new(i64::from(is_healthy));
     registry.register(
         "healthy",
-        "Whether every shard serves with all its copies, through every gateway",
+        "Whether every shard serves with all its copies and has memory left, through every gateway",
         healthy,
     );
     let rollbacks = ConstCounter::new(u64::from(status.worldline.0.saturating_sub(1)));
@@ -61,6 +67,20 @@ fn cluster(registry: &mut Registry, status: &ClusterStatus) {
         "Silent workers, unless drained",
         ConstGauge::new(down as i64),
     );
+}
+
+fn memory(registry: &mut Registry, workers: &[WorkerStatus]) {
+    let mut gauge = |name, help, read: fn(WorkerMemory) -> Option<u64>| {
+        let row = |WorkerStatus { worker, memory, .. }: &WorkerStatus| {
+            let labels =
+                vec![("node", worker.node.to_string()), ("worker", worker.index.to_string())];
+            Some((labels, read((*memory)?)? as f64))
+        };
+        gauges(registry, name, help, workers.iter().filter_map(row));
+    };
+    gauge("worker_memory_bytes", "What counts toward its limit", |it| Some(it.used_bytes));
+    gauge("worker_memory_limit_bytes", "Its share of max_memory, if set", |it| it.limit_bytes);
+    gauge("worker_memory_full", "Whether it is at that limit", |it| Some(it.is_full.into()));
 }
 
 fn readings(registry: &mut Registry, Readings { reply, commit, .. }: &Readings) {

@@ -22,6 +22,7 @@ use super::ownership::Ownership;
 use super::shard::Duty;
 use super::subscribers::Subscribers;
 use crate::load_meter::Saturation;
+use crate::memory::{Fullness, Usage};
 
 /// The other components that a report describes.
 pub(super) struct Sources<'a> {
@@ -30,6 +31,7 @@ pub(super) struct Sources<'a> {
     pub unreached: &'a UnreachedHosts,
     pub requests: u64,
     pub compactor: &'a Compactor,
+    pub has_lacked_memory: &'a mut bool,
 }
 
 #[derive(Default)]
@@ -37,6 +39,7 @@ pub(super) struct Reporter {
     backlog: Backlog,
     demand: Demand,
     pub saturation: Saturation,
+    fullness: Fullness,
     load: Load,
     detoured: Detoured,
     /// What the worker's shards and the clients that it feeds have lost, by the world-line that ended.
@@ -147,7 +150,7 @@ impl Reporter {
         cx: &mut Context,
         now: Time,
         full_copies: usize,
-        Sources { ownership, subscribers, unreached, compactor, .. }: Sources,
+        Sources { ownership, subscribers, unreached, compactor, has_lacked_memory, .. }: Sources,
         message: &mut ProgressReport,
     ) {
         cx.shards.iter_mut().for_each(|shard| shard.load_meter.review(now, shard.is_serving()));
@@ -172,6 +175,9 @@ impl Reporter {
         let excused_until = cx.disk.progress.1.unwrap_or_default().max(cx.uplink.resumed_at());
         message.disk_failing_for =
             Some(now - cx.disk.failing_since.unwrap_or(now).max(excused_until));
+        let (used_bytes, limit_bytes) = (Usage::of(cx).bytes, cx.config.tuning.max_memory_bytes);
+        let has_lacked = std::mem::take(has_lacked_memory);
+        message.memory = Some(self.fullness.review(now, used_bytes, limit_bytes, has_lacked));
         message.unreached_hosts = Some(unreached.all());
         let unpersisted_bytes = cx.shards.iter().map(|shard| shard.unpersisted_bytes()).sum();
         let longest = message.states.iter().map(|state| state.stalled_for).max();

@@ -112,6 +112,8 @@ impl Shard {
             let place = steps.iter().position(|step| step.may_grow()).expect("one needs room");
             failure.get_or_insert((place, StepFailure::Limit(Refusal::Memory)));
         }
+        budget.has_lacked_memory |=
+            matches!(failure, Some((_, StepFailure::Limit(Refusal::Memory))));
         findings.failure = match failure.filter(|_| !planted("chains: every check passes")) {
             Some((_, StepFailure::Limit(Refusal::Work | Refusal::Reply))) if !is_final => {
                 return StepResult::TooLong;

@@ -7,7 +7,7 @@ use tidemark_dpr::{
     Attempt, Caller, Claim, Edge, Now, RanAt, Seq, SlotCost, Stamp, Time, Verdict, Version,
 };
 use tidemark_proto::{Outcome, Request, TokenClaim};
-use tidemark_store::{Changes, Execution, Hint, Limits, Trial};
+use tidemark_store::{Changes, Execution, Hint, Limits, Refusal, Trial};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::refusals::{RunRefusal, Undone};
@@ -198,6 +198,7 @@ impl Shard {
             let reply_bytes = reply_bytes.max(limits.reply_bytes + 1);
             let cannot_record = cannot_record(budget, cost);
             budget.has_lacked_disk |= lacks_disk;
+            budget.has_lacked_memory |= matches!(refusal, Refusal::Memory);
             let awaits_disk = awaits_disk
                 || self.files.allowance.is_some_and(|it| it.is_stale || it.is_kept_for_deletions());
             let undone =

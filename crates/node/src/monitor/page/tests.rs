@@ -42,6 +42,7 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
     ClusterStatus {
         healthy: !(0..NODES).map(NodeId).any(&is_down),
         gateway_problems: Vec::new(),
+        full_workers: Vec::new(),
         worldline: WorldLine(1),
         settings: Settings { shards, copies, max_loss: second, session_ttl: second, lease: second },
         leader: NodeId(0),
@@ -50,6 +51,7 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
         uninformed: Vec::new(),
         workers: workers
             .map(|worker| WorkerStatus {
+                memory: None,
                 worker,
                 member,
                 is_up: !is_down(worker.node),
