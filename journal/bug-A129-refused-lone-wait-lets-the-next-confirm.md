@@ -17,4 +17,4 @@ A blocking command among the repeats did the same. Its wait for data passed for 
 
 **The cost.** A connection that does nothing but block never pauses, so its first wait covers the whole cluster.
 
-**Tests.** `A129_a_refused_lone_wait_lets_the_next_confirm_a_lost_write.py` in `tests/bugs/cases`. In the gateway, `a_wait_that_is_refused_for_coming_first_leaves_the_next_in_doubt` and `a_blocking_command_among_the_repeats_is_no_pause`.
+**Since then** [the fast ports refuse such a wait](720-a-wait-never-speaks-for-memory.md), so this fix is gone. A148's case guards the scene.

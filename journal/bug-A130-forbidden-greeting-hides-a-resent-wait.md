@@ -8,4 +8,4 @@ An independent check found it. It is a sibling of [A97](bug-A97-resent-wait-conf
 
 **Fix.** They are still refused, but the gateway notes what they say. That costs nothing.
 
-**Tests.** `A130_a_narrow_users_resent_wait_confirms_a_lost_write.py` in `tests/bugs/cases`, and `a_library_is_known_though_its_user_may_not_name_it` in `crates/gateway/tests/gateway/parted.rs`.
+**Since then** [the fast ports refuse such a wait](720-a-wait-never-speaks-for-memory.md), so this fix is gone. A148's case guards the scene.

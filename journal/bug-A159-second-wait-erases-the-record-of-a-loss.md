@@ -11,6 +11,4 @@ An independent check found it on 78e3718b. It is a way to [A148](bug-A148-late-r
 
 **Fix.** As proposed. The gateway's test had required the forgetting, and now forbids it.
 
-**Test.** `A159_a_second_wait_erases_the_record_of_a_loss.py` in `tests/bugs/cases`.
-
-**Cost.** A client that was told of its loss also costs its host that one `ERR`.
+**Since then** [the fast ports refuse such a wait](720-a-wait-never-speaks-for-memory.md), so this fix is gone. A148's case guards the scene.

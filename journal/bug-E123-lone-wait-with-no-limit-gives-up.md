@@ -22,5 +22,7 @@ A client of the fast port sends SET with a value of 2 KB, and reads the reply. I
 If the gateway waited, redis-py would send the pipeline again after 5 s, and its write would run twice (P98). A wait that must be repeated is the lesser harm.
 Sending the reply a byte at a time would keep redis-py waiting, but its first byte rules out `ROLLBACK`.
 
-**Tests.** `E123_a_lone_wait_with_no_limit_gives_up_after_a_large_write.py` in `tests/bugs/cases` now holds, and `a_wait_after_large_writes_has_no_limit_unless_they_may_be_sent_again` guards each side of the rule.
+**What is left.** `WAITAOF` [no longer waits](720-a-wait-never-speaks-for-memory.md). A lone `SESSION WAIT` with a token is cut short in the same way, if a large write with no token came just before it.
+
+**Tests.** `E123_a_lone_wait_gives_up_after_a_large_write.py` in `tests/bugs/cases` now holds, and `a_wait_after_large_writes_has_no_limit_unless_they_may_be_sent_again` guards each side of the rule.
 `E123_a_lone_wait_of_redis_py_gives_up_after_a_large_write.py` is expected to fail.

@@ -342,8 +342,7 @@ class PlainReplay(Replay):
 
     def __init__(self, checker, name, session):
         self.checker, self.name, self.port, self.opened = checker, name, session["kind"], session["opened"]
-        # Answered writes that no wait has yet spoken for, and whether any is gone since a wait last said that all was well.
-        self.survivors, self.unconfirmed, self.has_lost = [], [], False
+        self.survivors = []
         for self.exchange in session["log"]:
             self.step(self.exchange)
         checker.counts["operations survived"] += len(self.survivors)
@@ -383,27 +382,16 @@ class PlainReplay(Replay):
         (reply,) = exchange.reply
         operation.replies, operation.replied = reply if len(operation.commands) > 1 else [reply], exchange.replied
         is_lossless = exchange.sent > self.checker.history.get("lossless_from", math.inf)
-        if operation.keys_written:
-            self.unconfirmed.append(operation)
         if operation.keys_written and not is_present:
             self.expect(self.port == "fast", FINAL, "it is gone")
             self.expect(not is_lossless, LOSSLESS, "it is gone")
             self.checker.counts["fast writes lost"] += 1
-            self.has_lost = True
         # Nothing says whether a read on the fast port survived, unless there was no rollback after it.
         elif is_present or is_lossless or self.port == "durable":
             self.survivors.append(operation)
 
     def wait(self, exchange):
-        (command,), reply, error = exchange.commands, exchange.reply, code(exchange.reply)
-        if error == "ROLLBACK":
-            self.expect(self.has_lost and re.match(r"ROLLBACK worldline=\d+", reply.text), PLAIN, "none of its writes was lost")
-            self.unconfirmed = []
-        elif error:
-            self.expect(error == "TRYAGAIN", PLAIN, "a wrong error")
-        elif reply in (0, [0, 0]):
-            self.expect(1000 * (exchange.replied - exchange.sent) >= 0.99 * command[-1] - 1, PLAIN, "its time was not up")
-        elif self.expect(reply in (1, [1, 0], [1, 1]), PLAIN, "a wrong reply"):
-            for operation in self.unconfirmed:
-                self.expect(self.checker.is_present(operation), COMMITTED, f"{operation.name} was waited for, and is gone")
-            self.unconfirmed, self.has_lost = [], False
+        if self.port == "fast":
+            self.expect(code(exchange.reply) == "ERR", PLAIN, "the fast port did not refuse a wait")
+        else:
+            self.expect(exchange.reply in (1, [1, 0], [1, 1]) or code(exchange.reply) == "TRYAGAIN", PLAIN, "a wrong reply")

@@ -42,7 +42,7 @@ class PlainClient(Session):
 
     def operation(self):
         name, commands = super().operation()
-        # A failed debit leaves no trace, so nothing could say whether a wait was right to report its loss.
+        # A failed debit leaves no trace, so nothing could say whether it was lost.
         if commands[0][0] == "DEBIT" and self.port == "fast" or self.random.random() < 0.05:
             return name, (("MGET", *(f"{tag}last" for tag in self.random.sample(self.load.tags, 3))),)
         return name, commands

@@ -19,9 +19,10 @@ def plain_commands_span_slots_and_have_no_session(cluster):
     for port in ("fast", "durable"):
         c = cluster.connect(1, offset=PORTS[port])
         same(pipeline(c, ("MSET", A, 1, B, 2), ("MGET", B, "none", A), ("EXISTS", A, B, A), ("TOUCH", A, B), ("DBSIZE",),
-                      ("DEL", A, B, "none"), ("SET", B, 3), ("FLUSHALL",), ("SET", A, 4), ("KEYS", "*"), ("UNLINK", A, B),
-                      ("SESSION", "WAIT", 5000), ("WAITAOF", 1, 0, 0)),
-             ["OK", ["2", None, "1"], 3, 2, 2, 2, "OK", "OK", "OK", [A], 1, 1, [1, 1]])
+                      ("DEL", A, B, "none"), ("SET", B, 3), ("FLUSHALL",), ("SET", A, 4), ("KEYS", "*"), ("UNLINK", A, B)),
+             ["OK", ["2", None, "1"], 3, 2, 2, 2, "OK", "OK", "OK", [A], 1])
+        waits = pipeline(c, ("SESSION", "WAIT", 5000), ("WAITAOF", 1, 0, 0))
+        same([code(reply) or reply for reply in waits], ["ERR", "ERR"] if port == "fast" else [1, [1, 1]])
         for words in [("INFO",), ("ACK", 1), ("RESET",)]:
             assert str(cluster.port) in (reply := c.call("SESSION", *words)).text, reply
 

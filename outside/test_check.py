@@ -297,11 +297,11 @@ class DoctoredPools(unittest.TestCase):
         ]
         self.fast = [
             push("a", "fast1", 1.5, [3]),
-            wait(1.5, 1),
+            wait(1.5, Error("ERR")),
             push("a", "fast2", 2.8, [4]),
             read("a", "fast3", 2.9, "fast2"),
-            wait(3.5, Error("ROLLBACK worldline=2")),
-            wait(4, 1),
+            wait(3.5, Error("ERR")),
+            wait(4, Error("ERR")),
             push("a", "fast4", 11, [4]),
             read("a", "fast5", 12, "fast4"),
         ]
@@ -392,17 +392,17 @@ class DoctoredPools(unittest.TestCase):
         self.backup["a"].pop()
         self.breaks(check.BACKUP)
 
-    def test_a_wait_that_overlooks_a_lost_write(self):
-        del self.fast[4]
-        self.breaks(check.COMMITTED)
+    def test_a_wait_that_the_fast_port_answers(self) -> None:
+        for reply in (0, 1, [1, 0], Error("ROLLBACK worldline=2")):
+            self.fast[4] = wait(3.5, reply)
+            self.breaks(check.PLAIN)
 
-    def test_a_wait_that_reports_a_loss_when_there_was_none(self):
-        self.fast.insert(6, wait(5, Error("ROLLBACK worldline=2")))
-        self.breaks(check.PLAIN)
-
-    def test_a_plain_wait_that_gives_up_early(self):
-        self.fast[1] = wait(1.5, 0)
-        self.breaks(check.PLAIN)
+    def test_a_wait_that_the_durable_port_does_not_confirm(self) -> None:
+        self.durable.insert(2, wait(1.1, 1))
+        self.assertEqual(self.broken(), set())
+        for reply in (0, Error("ERR")):
+            self.durable[2] = wait(1.1, reply)
+            self.breaks(check.PLAIN)
 
     def test_a_fast_write_lost_to_a_dead_worker(self):
         self.fast.append(push("a", "fast6", 13, [5]))

@@ -92,17 +92,13 @@ class ThroughRollbacks(unittest.TestCase):
 
 
 class Waits(unittest.TestCase):
-    def test_a_wait_in_the_pipeline_of_its_writes_speaks_for_them(self):
+    def test_a_wait_succeeds_only_on_the_durable_port_where_no_result_is_lost(self) -> None:
         cluster = Cluster(self, "--checkpoint-ms", "2000", "--max-loss-ms", "30000", "--on-crash", "rollback")
         worker = cluster.pid("worker", 1)
-        pool = self.enterContext(redis.Redis(HOST, cluster.port + FAST))
-        shared = connect(self, "ioredis", cluster.port + FAST)
-        # Until a new ioredis connection has paused, its waits may be repeats, and fail together.
-        shared("GET {a}")
-        time.sleep(2)
-        self.assertEqual(pool.pipeline(transaction=False).set("{a}", 1).waitaof(1, 0, 0).execute(), [True, [1, 0]])
-        self.assertEqual((pool.incr("{a}"), shared("INCR {a}")), (2, [3]))
+        fast, durable = (self.enterContext(redis.Redis(HOST, cluster.port + offset)) for offset in (FAST, DURABLE))
+        self.assertEqual(durable.pipeline(transaction=False).set("{a}", 1).waitaof(1, 0, 0).execute(), [True, [1, 0]])
+        self.assertEqual(fast.incr("{a}"), 2)
         os.kill(worker, signal.SIGKILL)
-        with self.assertRaisesRegex(redis.ResponseError, "^ROLLBACK worldline=2"):
-            pool.waitaof(1, 0, 0)
-        self.assertEqual(shared("GET {a}", "SESSION WAIT 0", "SESSION WAIT 0"), ["1", "-ROLLBACK worldline=2", 1])
+        self.assertEqual(durable.get("{a}"), b"1")
+        with self.assertRaisesRegex(redis.ResponseError, "^the fast ports cannot confirm"):
+            fast.waitaof(1, 0, 0)

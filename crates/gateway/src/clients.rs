@@ -83,7 +83,7 @@ impl Conversation {
     }
 
     fn note_client_info(&mut self, field: &[u8], value: &[u8]) {
-        self.note_library(value);
+        self.is_go_redis |= value.starts_with(b"go-redis");
         if field.eq_ignore_ascii_case(b"LIB-NAME") {
             self.patience.note_library(value);
             self.silence.note_library(value);
@@ -96,21 +96,14 @@ impl Conversation {
         }
     }
 
-    /// Older releases of ioredis give no name, but open with an `INFO` that has no arguments.
-    pub fn note_bare_info(&mut self) {
-        self.note_library(b"ioredis");
-    }
-
     /// A library behaves the same if its user may not run the commands by which it is known.
     #[cold]
     pub fn note_forbidden(&mut self, args: &[&[u8]]) {
         let Some((name, rest)) = args.split_first() else { return };
-        match (Verb::named(name), rest) {
-            (Some(Verb::Client), [word, field, value]) if word.eq_ignore_ascii_case(b"SETINFO") => {
-                self.note_client_info(field, value)
-            }
-            (Some(Verb::Info), []) => self.note_bare_info(),
-            _ => {}
+        if let (Some(Verb::Client), [word, field, value]) = (Verb::named(name), rest)
+            && word.eq_ignore_ascii_case(b"SETINFO")
+        {
+            self.note_client_info(field, value);
         }
     }
 

@@ -313,7 +313,6 @@ impl Connection {
     #[inline]
     fn resume_silence(&mut self, turn: &Turn) {
         self.conversation.silence.is_forsaken |= self.is_forsaken(turn.gaps, turn.now.time);
-        self.conversation.review_resuming(turn);
         let had_replies = self.has_read_backlog || !self.conversation.output.bytes().is_empty();
         let had_replies = had_replies && !self.conversation.is_go_redis;
         let is_patient = self.conversation.is_patient();
@@ -375,9 +374,6 @@ impl Connection {
             self.intake.restart(self.conversation.is_idle());
         } else if !self.has_always_been_stranger() {
             self.review_intake(turn);
-        }
-        if self.is_starved {
-            self.conversation.note_all_started(turn);
         }
         self.renew_patience(turn);
         self.cork(turn.now.time);

@@ -62,12 +62,6 @@ pub struct Conversation {
     pub patience: Patience,
     /// That library repeats commands in ways that the others do not.
     pub is_go_redis: bool,
-    /// Its library may be repeating what another connection left unanswered, and nothing more.
-    pub may_be_resuming: bool,
-    /// That was so at its start, so another connection may resume this one.
-    pub repeats_unanswered: bool,
-    /// Set by the first wait of such a connection, while more may be repeats.
-    pub repeats_until: Option<Time>,
     /// What is unanswered. One or the other is empty.
     pub outbox: Outbox,
     pub plain: Pipeline,
@@ -102,9 +96,8 @@ pub struct Conversation {
     /// It is then never dropped for room. A reply may be the only copy of what was popped, and even
     /// if that has left, a stock client would run its whole pipeline again.
     pub has_written_without_token: bool,
-    /// With a token or without, whatever became of it. An unknown command is neither, since
-    /// a library's handshake may hold one.
-    pub has_sent_data: bool,
+    /// It was answered from memory, so a [wait](crate::wait) without a token is then refused.
+    pub has_written_with_token: bool,
     /// No later `EXEC` can then belong to a `MULTI` that went on another connection.
     pub has_sent_multi_or_exec: bool,
     /// Set from when the gateway begins to stop until this connection is over.
@@ -143,9 +136,6 @@ impl Conversation {
             silence: Silence::default(),
             patience: Patience::default(),
             is_go_redis: false,
-            may_be_resuming: false,
-            repeats_unanswered: false,
-            repeats_until: None,
             outbox: Outbox::default(),
             plain: Pipeline::new(port == Port::Durable),
             resumed: None,
@@ -165,7 +155,7 @@ impl Conversation {
             login: None,
             editing: None,
             has_written_without_token: false,
-            has_sent_data: false,
+            has_written_with_token: false,
             has_sent_multi_or_exec: false,
             stopping: None,
             stop_cutoff: Time(u64::MAX),
@@ -342,10 +332,9 @@ impl Conversation {
     /// Answers what plain commands it can, and returns whether there were any.
     #[inline]
     pub fn answer_plain(&mut self, turn: &mut Turn) -> bool {
-        let last_moment = self.last_moment(turn, true);
         self.plain.is_for_go_redis = self.is_go_redis;
         self.plain.cutoff = self.plain_cutoff(turn);
-        self.plain.answer(turn, &mut self.output, last_moment).unwrap_or_else(|error| {
+        self.plain.answer(turn, &mut self.output).unwrap_or_else(|error| {
             self.break_off(error);
             false
         })
@@ -382,12 +371,7 @@ impl Conversation {
     /// Ends without a word, and frees all that it holds. Its requests must not be completed.
     pub fn abandon(&mut self) {
         (self.output, self.draft, self.transaction, self.stranger_until) = Default::default();
-        let writes = std::mem::take(&mut self.plain.writes);
         (self.outbox, self.plain) = (Outbox::default(), Pipeline::new(false));
-        // A wait for them may still come on another connection.
-        if self.repeats_unanswered {
-            self.plain.writes = writes;
-        }
         (self.withheld, self.watched, self.subscriber) = Default::default();
         (self.unsent_run, self.is_over) = (None, true);
     }

@@ -255,7 +255,6 @@ impl Conversation {
     /// What becomes of a data command that may not be sent to a shard now.
     #[inline]
     pub fn hold_data(&mut self, turn: &Turn, may_write: bool) -> Option<Result<Step, Refusal>> {
-        self.has_sent_data = true;
         if !self.outbox.is_empty() || self.would_delay_withheld(turn) {
             return Some(Ok(Step::Later));
         }

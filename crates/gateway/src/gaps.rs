@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use tidemark_client_core::Core;
-use tidemark_dpr::{Now, Time, WorldLine};
+use tidemark_dpr::{Now, Time};
 
 use crate::Tag;
 
@@ -51,9 +51,6 @@ pub struct Gaps {
     since: Option<Time>,
     opened_before: Time,
     suspect_until: Time,
-    /// When the gateway last learned of a rollback, even one from before it started.
-    pub rollback_heard_at: Option<Time>,
-    worldline: WorldLine,
 }
 
 impl Gaps {
@@ -62,10 +59,6 @@ impl Gaps {
     pub fn review(&mut self, now: Now, core: &mut Core<Tag>) -> bool {
         self.poll.0 += 1;
         let Some(lease) = lease(core) else { return false };
-        if let Some(view) = core.view().filter(|view| view.frontier.worldline != self.worldline) {
-            self.worldline = view.frontier.worldline;
-            self.rollback_heard_at = (!view.frontier.recoveries.is_empty()).then_some(now.time);
-        }
         let (lag, absence) = (core.view_lag(now), core.absence(now).filter(|_| !self.is_waking));
         self.is_waking = absence.is_some();
         if lag <= lease && !self.is_waking {

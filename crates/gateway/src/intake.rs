@@ -169,8 +169,6 @@ pub enum Shed {
     /// `SESSION DO` or `RETRY`, which may be a repeat of one that ran.
     Token,
     TokenExec,
-    /// One without a token.
-    Wait,
     Setup(Setup),
     Other,
 }
@@ -188,8 +186,6 @@ impl Shed {
             (Some(Verb::Quit), _) => Shed::Quit,
             (Some(Verb::Exec), _) => Shed::Exec,
             _ if is_exec(args) => Shed::TokenExec,
-            (Some(Verb::WaitAof), _) => Shed::Wait,
-            (Some(Verb::Session), [word, _]) if word.eq_ignore_ascii_case(b"WAIT") => Shed::Wait,
             (Some(Verb::Session), [word, ..]) if is_token(word) => Shed::Token,
             (Some(_), _) => Setup::of(args).map_or(Shed::Other, Shed::Setup),
             (None, _) if may_be_repeat && is_write(name) => Shed::RepeatedWrite,
@@ -206,7 +202,7 @@ impl Shed {
             Shed::Reset => Some(&[b"RESET"]),
             Shed::Quit => Some(&[b"QUIT"]),
             Shed::Data | Shed::RepeatedWrite | Shed::Exec | Shed::Other => None,
-            Shed::Token | Shed::TokenExec | Shed::Wait | Shed::Setup(_) => None,
+            Shed::Token | Shed::TokenExec | Shed::Setup(_) => None,
         }
     }
 }
@@ -323,8 +319,6 @@ impl Conversation {
                 self.halt = Some(Halt::after(&refusal, self.ports));
                 cause
             })
-        } else if shed == Shed::Wait {
-            cause.of_wait(self.cluster_client.is_some())
         } else {
             cause
         };

@@ -62,6 +62,7 @@ mod tally;
 mod topics;
 mod turn;
 mod users;
+mod wait;
 mod watch;
 mod withheld;
 

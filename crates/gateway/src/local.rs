@@ -10,7 +10,6 @@ use super::clients::client_name;
 use super::conversation::Conversation;
 use super::data::Transaction;
 use super::keyword::{Keyword, integer};
-use super::plain::Wait;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
 use super::resp::Protocol;
@@ -80,9 +79,6 @@ impl Conversation {
                 return self.data_command(turn, &[b"commandstats", b"reset"]);
             }
             (Verb::Info, sections) => {
-                if sections.is_empty() {
-                    self.note_bare_info();
-                }
                 let is_cluster = self.cluster_client.is_some();
                 catalog::info(&mut self.reply(), turn, is_cluster, sections);
             }
@@ -129,11 +125,11 @@ impl Conversation {
             (Verb::Tidemark, [other, ..]) => return Err(Refusal::subcommand("TIDEMARK", other)),
             (Verb::Wait | Verb::WaitAof, _) if verb == Verb::Wait || self.port == Port::Session => {
                 let name = if verb == Verb::Wait { "wait" } else { "waitaof" };
-                let advice = "use SESSION WAIT to wait for commit";
+                let advice = "use SESSION WAIT in a session, or write to the durable port";
                 return Err(Refusal::Other(format!("'{name}' is not supported: {advice}")));
             }
             (Verb::WaitAof, [local, replicas, timeout_ms]) => {
-                return self.start_wait(turn, Wait::of_waitaof(local, replicas, timeout_ms)?);
+                return self.waitaof(turn, [local, replicas, timeout_ms]);
             }
             // A web page can make a browser post to a local port, with commands for a body.
             (Verb::Http, _) => (self.is_over, self.is_broken) = (true, true),

@@ -28,7 +28,6 @@ use super::conversation::Conversation;
 use super::gaps::Gaps;
 use super::limits::Holdings;
 use super::outbox::SpareBuffers;
-use super::plain::ClosedWrites;
 use super::port::{Port, Ports};
 use super::scripts::Sources;
 use super::shared::{Share, Shared};
@@ -90,7 +89,6 @@ pub struct Gateway {
     accepted: u64,
     /// The world-line of the last view seen.
     worldline: Option<WorldLine>,
-    closed_writes: ClosedWrites,
     /// How many changes to the users its connections have taken up.
     user_changes: u64,
     scratch: Vec<u8>,
@@ -129,7 +127,6 @@ impl Gateway {
             neglect_review_at: Time(0),
             accepted: 0,
             worldline: None,
-            closed_writes: ClosedWrites::default(),
             user_changes: 0,
             scratch: Vec::new(),
             spare: SpareBuffers::default(),
@@ -300,13 +297,7 @@ impl Gateway {
     /// Forgets a finished connection.
     pub fn remove(&mut self, core: &mut Core<Tag>, id: ConnectionId) {
         let slot = self.slots[id.0].take().filter(|slot| slot.connection.is_finished());
-        let mut slot = slot.expect("only a finished connection is removed");
-        if let (Some((origin, writes)), Some(view)) =
-            (slot.connection.resumable_writes(), core.view())
-        {
-            let writes = std::mem::take(writes);
-            self.closed_writes.push(origin, writes, &self.shared.losses, &view.frontier);
-        }
+        let slot = slot.expect("only a finished connection is removed");
         self.holdings = self.holdings - slot.holdings;
         self.topics.remove_all(id);
         self.contacts.patient.remove(&id);
@@ -329,14 +320,8 @@ impl Gateway {
         if self.worldline.replace(frontier.worldline) == Some(frontier.worldline) {
             return;
         }
-        let losses = &self.shared.losses;
-        losses.expire(frontier);
-        self.closed_writes.judge(losses, frontier);
         for Slot { connection, .. } in self.slots.iter_mut().flatten() {
             connection.catch_up(frontier);
-            if let Some((origin, writes)) = connection.resumable_writes() {
-                losses.judge(origin, writes, frontier);
-            }
         }
         self.wake_all();
     }

@@ -3,8 +3,8 @@
 use tidemark_client_core::Failure;
 use tidemark_command::chain::ChainError;
 use tidemark_command::{CommandError, CrossSlot};
+use tidemark_dpr::Rollback;
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Rollback, WorldLine};
 use tidemark_proto::BadToken;
 
 use super::Ports;
@@ -49,26 +49,22 @@ pub enum Refusal {
     Rollback(#[from] Rollback),
     #[error("HALTED not executed, because {0}")]
     Halted(Halt),
-    /// For a wait on the fast port.
-    #[error("ROLLBACK worldline={0}")]
-    LostWrite(WorldLine),
     #[error(
         "ERR a connection to this port has no session; give a token, or use the session port {}",
         .0.session
     )]
     NoSession(Ports),
     #[error(
-        "ERR this connection has sent no write, and a wait cannot speak for another's; \
-         send the writes and their wait as one pipeline"
+        "ERR the fast ports cannot confirm a write that has no token; send it to the durable port \
+         {}, or use SESSION DO and give SESSION WAIT the token",
+        .0.durable
     )]
-    NothingToAwait,
+    WaitOnFastPort(Ports),
     #[error(
-        "ERR your client may have sent this wait's writes on a connection that broke, and a recent \
-         fault may have lost them; see whether they took effect"
+        "ERR this connection has carried a token's write, which this wait would not cover; \
+         give SESSION WAIT the token"
     )]
-    WaitMayBeParted,
-    #[error("ERR the writes are not known to be committed yet; wait again on this same connection")]
-    WaitHere,
+    WaitAfterToken,
     #[error("TRYAGAIN the shard could not be reached in time; the command was not executed")]
     NotRun,
     #[error(
@@ -84,11 +80,6 @@ pub enum Refusal {
          it was not executed"
     )]
     TooLate,
-    #[error(
-        "TRYAGAIN the commit has not come yet, and a longer wait could make your client \
-         send its writes again; wait again on this connection"
-    )]
-    WaitCutShort,
     #[error("TRYAGAIN this gateway cannot learn the cluster's state just now")]
     CannotKnow,
     #[error("INDOUBT the command may or may not have been executed")]
@@ -112,11 +103,11 @@ pub enum Refusal {
     )]
     Superseded,
     #[error("MOVED {slot} {to}")]
-    Moved { slot: u16, to: Address, is_write: bool },
+    Moved { slot: u16, to: Address },
     #[error(
         "CLUSTERDOWN this node is out of touch with its cluster, and did not start this attempt; ask another"
     )]
-    OutOfTouch { is_write: bool },
+    OutOfTouch,
     #[error(
         "CLUSTERDOWN your list of the masters may be too old; list the slots, and ask them all again"
     )]
@@ -181,12 +172,6 @@ impl Refusal {
             }
             _ => self,
         }
-    }
-
-    /// For a wait without a token, in place of any `TRYAGAIN`. A cluster client would take that wait to
-    /// another worker, which knows nothing of its writes.
-    pub fn of_wait(self, is_cluster_client: bool) -> Refusal {
-        if is_cluster_client { Refusal::WaitHere } else { self }
     }
 
     /// For `SESSION DO`.

@@ -22,7 +22,6 @@ use super::conversation::{Conversation, Dispatch, Pending};
 use super::data::{Transaction, encode, shard_for};
 use super::deadlines::with_grace;
 use super::keyword::{Keyword, integer};
-use super::plain::Wait;
 use super::port::Port;
 use super::refusal::Refusal;
 use super::resp::Writer;
@@ -149,8 +148,7 @@ impl Conversation {
             }
             (b"NEW", []) => return self.new_token(turn),
             (b"WAIT", [limit]) if self.port != Port::Session => {
-                let wait = Wait::of_session(Duration::from_millis(integer(limit)?));
-                return self.start_wait(turn, wait);
+                return self.wait_without_token(limit);
             }
             (b"BEGIN" | b"INFO" | b"RESET", []) | (b"ACK", [_]) if self.port != Port::Session => {
                 return Err(Refusal::NoSession(self.ports));
@@ -301,7 +299,6 @@ impl Conversation {
         text: &[u8],
         args: &[&[u8]],
     ) -> Result<Step, Refusal> {
-        self.has_sent_data = true;
         if let Some(outcome) = turn.without_view(Refusal::InDoubt) {
             return outcome;
         }
@@ -341,7 +338,7 @@ impl Conversation {
         };
         // What was queued on this connection could not be sent again on another.
         let slot = slot.filter(|_| verb != Some(Verb::Exec));
-        if let Some(outcome) = self.admit(turn, Applicant { slot, is_write, has_token: true }) {
+        if let Some(outcome) = self.admit(turn, Applicant { slot, has_token: true }) {
             return outcome;
         }
         if self.plain.timeouts.rules_out(shard, turn.overdue_at()) {
@@ -361,6 +358,7 @@ impl Conversation {
         is_retry: bool,
         is_write: bool,
     ) {
+        self.has_written_with_token |= is_write;
         let (writes, command_bytes) = (is_write.then_some(shard), turn.scratch.len());
         let token_call = TokenCall { is_retry, basis: token.basis, shard, writes, command_bytes };
         let Token { ref mut session, stamp, receipt, .. } = *token;
@@ -393,13 +391,6 @@ impl Conversation {
         }
         match result {
             Ok(answer) => {
-                // A retry is answered only once it is committed, and the session port has no such wait.
-                let is_awaitable = self.port != Port::Session && !token_call.is_retry;
-                if let Some(edge) =
-                    answer.at.filter(|_| is_awaitable && token_call.writes.is_some())
-                {
-                    self.plain.note_write(turn, session.worldline(), edge);
-                }
                 self.begin_token_reply(turn, &mut session, token_call.writes, token_call.basis);
                 self.relay(&answer.replies, 1);
             }

@@ -4,14 +4,12 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::clients::ClientLines;
-use super::plain::Losses;
 use super::users::Users;
 
 #[derive(Default)]
 pub struct Shared {
     pub users: Users,
     pub(super) clients: ClientLines,
-    pub(super) losses: Losses,
     /// How many connections wait in a blocking command.
     pub(super) blocked_clients: AtomicUsize,
     /// How many threads have just begun to connect to the workers for their first subscription.

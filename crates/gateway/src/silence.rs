@@ -79,11 +79,6 @@ impl Silence {
         self.keeps_replies
     }
 
-    /// For how long the client has been owed nothing, at least.
-    pub fn idle_for(&self, turn: &Turn) -> Duration {
-        if self.is_owed { Duration::ZERO } else { turn.now.time - self.since }
-    }
-
     /// Since when the client has been waiting for a byte.
     pub fn began(&self, turn: &Turn) -> Time {
         if self.is_owed { self.since } else { turn.now.time }

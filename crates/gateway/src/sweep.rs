@@ -329,9 +329,7 @@ impl Sweep {
 
 impl Conversation {
     pub fn start_sweep(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
-        if let Some(outcome) =
-            self.admit(turn, Applicant { slot: None, is_write: false, has_token: false })
-        {
+        if let Some(outcome) = self.admit(turn, Applicant { slot: None, has_token: false }) {
             return outcome;
         }
         let encoded = turn.scratch.clone();

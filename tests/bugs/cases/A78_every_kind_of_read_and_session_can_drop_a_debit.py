@@ -123,7 +123,7 @@ def makes_gold(kind):
     is_ahead = False
     for count in range(1, TRADES + 1):
         uploader("DEL", x + "copy", *COPIES)
-        uploader("WAITAOF", 1, 1, 5000)
+        uploader.commit_shard(x + "copy")
         time.sleep(0.2)
         uploader("COPY", x + "large", x + "copy")
         for key in COPIES:

@@ -72,7 +72,7 @@ def trade_until_a_kill(name, end):
 
     for count in range(1, 1000):
         uploader("DEL", x + "copy", *COPIES)
-        uploader("WAITAOF", 1, 1, 5000)
+        uploader.commit_shard(x + "copy")
         time.sleep(0.3)
         token = at_c("SESSION", "NEW")
         uploader("COPY", x + "large", x + "copy")
@@ -84,7 +84,7 @@ def trade_until_a_kill(name, end):
         uploader.begin("SESSION", "DO", next_token(uploader("SESSION", "DO", uploader("SESSION", "NEW"), "GET", ann)), *script(x, 250))
         # Other traffic. It sees to it that B's worker finds news for its cluster clients in the turn that runs the long script.
         other("SET", c + "other", 1)
-        other("WAITAOF", 1, 1, 5000)
+        other.commit_shard(c + "other")
         reporters[0].begin(*script(chat_room, 3))
         time.sleep(0.0005)
         chat.begin("PUBLISH", chat_room, "hello")
@@ -96,12 +96,12 @@ def trade_until_a_kill(name, end):
         time.sleep(0.001)
         watcher.begin("SESSION", "WAIT", 5000, after_debit)
         other("SET", c + "other", 1)
-        other("WAITAOF", 1, 1, 5000)
+        other.commit_shard(c + "other")
         if not CONTROL:
             token = next_token(at_b.read())
         reporters[2].read()
         token = next_token(at_c("SESSION", "DO", token, "INCRBY", bob, 30))
-        is_confirmed = at_c("WAITAOF", 1, 1, 20 if CONTROL else 5000)[0] == 1
+        is_confirmed = at_c.commit_shard(bob, 20 if CONTROL else 5000)
         if (is_confirmed or CONTROL) and not watcher.has_reply(0.004) or time.time() > end:
             break
         for connection in (watcher, uploader, reporters[0], chat):

@@ -1,7 +1,6 @@
 """On the fast cluster port, a pipeline of SET and WAITAOF returns OK and [1, 1], and the write is then lost.
 
-Promise: P1 and P39, which P85 extends to the cluster ports. docs/clients.md says to "send it in the same pipeline() as its writes".
-clients/stock/README.md warns that a cluster client chooses the connection, but here it does send both on one.
+Promise: P1 and P39, which P85 extends to the cluster ports.
 
 Trigger: the key's shard has moved since the client last used it, here by a drain. Its new machine is then cut off, or lost, before
 the write commits. ioredis's Cluster, with default settings.

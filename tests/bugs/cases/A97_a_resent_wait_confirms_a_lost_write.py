@@ -1,5 +1,4 @@
-"""Promise: `WAITAOF` gives 1 only if the client's earlier writes survive (P39), and confirmed data is never lost (P18). The contract calls
-this a limit (A32).
+"""Promise: a wait never confirms a lost write (P39), and confirmed data is never lost (P18).
 
 Trigger: two copies, mirrors. Default ioredis on the fast port calls `Promise.all([set(a), set(b), waitaof(1, 0, 0)])`, just as its
 machine is cut off from the others. That machine has `a`'s shard, and answers the first SET. It is then restarted. ioredis reconnects

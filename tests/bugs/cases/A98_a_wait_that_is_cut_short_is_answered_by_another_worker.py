@@ -1,8 +1,8 @@
 """On the fast cluster port, one network cut makes a pipeline of SET and WAITAOF return OK and [1, 1] for a write that is lost.
 
-Promise: P1 and P39, which P85 extends to the cluster ports. docs/clients.md says to "send it in the same pipeline() as its writes".
+Promise: P1 and P39, which P85 extends to the cluster ports.
 
-Trigger: the key's machine is cut off from the others, so the write cannot commit. That is just the case that the wait is for.
+Trigger: the key's machine is cut off from the others, so the write cannot commit.
 Both commands go on one connection to the right worker, with default settings.
 
 --control gives the wait a limit of 2 s, so that it is not cut short. ioredis is tried too, if node finds it.

@@ -35,7 +35,7 @@ def lose_a_machine(name):
         return list(map(next_token, game.many([("SESSION", "DO", token, *command) for token in tokens])))
 
     uploader("SET", x + "large", os.urandom(12 << (10 if CONTROL else 20)))
-    if uploader("WAITAOF", 1, 1, 5000) != [1, 1]:
+    if not uploader.commit_shard(x + "large"):
         no_scene("the large write was not committed")
     tokens = each(each(tokens[:PLAYERS], "DECRBY", x + "ann", 30) + tokens[PLAYERS:], "INCRBY", c + "bob", 30)
     signal_all(doomed, signal.SIGSTOP)

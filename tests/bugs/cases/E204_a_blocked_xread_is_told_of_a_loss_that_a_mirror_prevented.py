@@ -28,7 +28,7 @@ machine = fleet.processes(2)
 need(settled(0, "SET", "other", 1) == "OK", "a write failed")  # A new version has just begun.
 first = writer("XADD", stream, "*", "n", 1)
 if CONTROL:
-    need(writer("WAITAOF", 1, 0, 0) == [1, 1], "the entry was not committed")
+    need(writer.commit_shard(stream), "the entry was not committed")
 reader.send(("XREAD", "BLOCK", 0, "STREAMS", stream, "$"))
 time.sleep(0.005)
 signal_all(machine, signal.SIGSTOP)

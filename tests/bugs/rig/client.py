@@ -98,6 +98,11 @@ class Client:
         committed, info = self("SESSION", "WAIT", 20000), self("SESSION", "INFO")
         assert isinstance(info, list) and committed == dict(zip(info[::2], info[1::2]))[b"issued"], (committed, info)
 
+    def commit_shard(self, key: object, ms: int = 5000) -> bool:
+        """Whether all that this key's shard has run is committed within that time. It works on any port."""
+        token = next_token(self("SESSION", "DO", self("SESSION", "NEW"), "EXISTS", key))
+        return bool(self("SESSION", "WAIT", ms, token) == 1)
+
 
 class PromptClient(Client):
     """For scenes that turn on milliseconds: it sends at once, and can look for a reply without taking it."""

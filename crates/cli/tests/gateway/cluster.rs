@@ -112,7 +112,11 @@ fn a_worker_forwards_every_kind_of_command_for_a_client_that_has_not_asked() {
     for port in Port::PLAIN {
         for mut other in [Raw::at(address_of(&cluster, port, "a")), seed(&cluster, port)] {
             assert_eq!(other.call("TIDEMARK REDIRECT; RESET"), "+OK; +RESET");
-            assert_eq!(other.call("SET b 5; INCR b; WAITAOF 1 0 0"), "+OK; :6; [:1 :0]");
+            let waited = if port == Port::Fast { "-ERR the fast ports" } else { "[:1 :0]" };
+            assert_starts(
+                other.call("SET b 5; INCR b; WAITAOF 1 0 0"),
+                &format!("+OK; :6; {waited}"),
+            );
             assert!(other.call("MULTI CHAIN; DEBIT b 9; INCR a; EXEC").contains("-INSUFFICIENT"));
             assert_eq!(
                 other.call("WATCH b; INCR b; MULTI; INCR b; EXEC"),
@@ -125,11 +129,13 @@ fn a_worker_forwards_every_kind_of_command_for_a_client_that_has_not_asked() {
 }
 
 #[test]
-fn a_wait_does_not_speak_for_a_write_that_was_redirected() {
+fn a_wait_does_not_speak_for_a_tokens_write_that_its_own_worker_ran() {
     let cluster = Cluster::up(TWO_NODES);
-    let mut other = Raw::at(address_of(&cluster, Port::Fast, "a"));
-    assert_starts(other.call("TIDEMARK REDIRECT; SET b 1"), "+OK; -MOVED");
-    assert_starts(other.call("WAITAOF 1 0 0"), "-ERR a write was sent away");
+    let mut owner = Raw::at(address_of(&cluster, Port::Durable, "a"));
+    let mut token = owner.call("SESSION NEW");
+    assert_eq!(owner.call("SET a 1; WAITAOF 1 0 0"), "+OK; [:1 :0]");
+    assert_eq!(owner.with_token("DO", &mut token, "INCR a"), ":2");
+    assert_starts(owner.call("WAITAOF 1 0 0"), "-ERR this connection has carried a token's");
 }
 
 #[test]

@@ -12,6 +12,16 @@ use crate::{NO_RECOVERY, TWO_NODES};
 const RARE_CHECKPOINTS: &str =
     "--checkpoint-ms 2000 --min-checkpoint-ms 2000 --max-loss-ms 30000 --op-timeout-ms 30000";
 
+/// Gives what a wait says of a write in a new session.
+fn write_and_wait(raw: &mut Raw, write: &str, ms: u64) -> String {
+    let mut token = raw.call("SESSION NEW");
+    if token.starts_with('-') {
+        return token;
+    }
+    raw.with_token("DO", &mut token, write);
+    raw.call(&format!("SESSION WAIT {ms} {token}"))
+}
+
 #[test]
 fn commands_that_span_slots_give_what_one_redis_would() {
     let cluster = Cluster::up("--shards 8 --workers 2");
@@ -29,7 +39,9 @@ fn commands_that_span_slots_give_what_one_redis_would() {
         assert_starts(raw.call("RENAME k4 k5"), "-CROSSSLOT");
         assert_eq!(raw.call("MULTI; INCR n; INCR n; EXEC"), "+OK; +QUEUED; +QUEUED; [:1 :2]");
         assert_eq!(raw.call("FLUSHALL; SET only 1; RANDOMKEY; DEL only"), "+OK; +OK; only; :1");
-        assert_eq!(raw.call("WAITAOF 1 0 0; SESSION WAIT 0"), "[:1 :0]; :1");
+        for (wait, confirmed) in [("WAITAOF 1 0 0", "[:1 :0]"), ("SESSION WAIT 0", ":1")] {
+            assert_starts(raw.call(wait), if port == Fast { "-ERR the fast" } else { confirmed });
+        }
     }
 }
 
@@ -56,7 +68,7 @@ fn a_durable_read_waits_for_its_own_key_and_for_no_other() {
 
     // An idle shard seals at once, and then not for an hour.
     let (mut fast, mut durable) = (Raw::on(&cluster, 0, Fast), Raw::on(&cluster, 0, Durable));
-    let is_stuck = || fast.call("SET {k}hot 1; SESSION WAIT 300") == "+OK; :0";
+    let is_stuck = || write_and_wait(&mut fast, "SET {k}hot 1", 300) == ":0";
     eventually("commits to stop", is_stuck);
     fast.call("DEL {k}gone {k}large");
     assert_eq!(durable.call("GET {k}cold; GET {k}never; MGET {k}cold none"), "1; $-1; [1 $-1]");
@@ -71,8 +83,7 @@ fn every_kind_of_waiter_hastens_a_commit_and_nothing_else_does() {
     let [mut fast, mut durable] = [Fast, Durable].map(|port| Raw::on(&cluster, 0, port));
     let mut own = Raw::to(&cluster, 0);
     assert_eq!(own.call("SET {a} 1; SET {b} 1; SESSION WAIT 60000"), "+OK; +OK; :2");
-    assert_eq!(fast.call("INCR {a}; WAITAOF 1 0 60000"), ":2; [:1 :0]");
-    assert_eq!(fast.call("INCR {a}; SESSION WAIT 60000"), ":3; :1");
+    assert_eq!(write_and_wait(&mut fast, "INCRBY {a} 2", 60_000), ":1");
     assert_eq!(durable.call("INCR {a}"), ":4");
     let mut token = own.call("SESSION NEW");
     assert_eq!(own.with_token("RETRY", &mut token, "INCR {a}"), ":5");
@@ -84,7 +95,7 @@ fn every_kind_of_waiter_hastens_a_commit_and_nothing_else_does() {
         let progress = "[worldline :1 issued :3 committed :2]; :2";
         assert_eq!(own.call("SESSION INFO; SESSION WAIT 0"), progress);
         assert_eq!(own.call(&format!("SESSION WAIT 0 {token}")), ":1");
-        assert_eq!(fast.call("SESSION WAIT 0; WAITAOF 0 0 0"), ":0; [:0 :0]");
+        assert_eq!(durable.call("SESSION WAIT 60000; WAITAOF 1 0 0"), ":1; [:1 :0]");
         assert_eq!(durable.call("GET cold"), "$-1");
         std::thread::sleep(std::time::Duration::from_millis(10));
     }
@@ -103,7 +114,7 @@ fn through_a_rollback_the_fast_port_loses_a_write_and_the_durable_port_runs_it_a
 
     assert_eq!([(); 4].map(|()| durable.read()), [":11", "$-1", ":12", ":11"]);
     assert_eq!(fast.call("GET {a}fast; GET {a}durable"), "$-1; 12");
-    assert_eq!(fast.call("SESSION WAIT 0; SESSION WAIT 0"), "-ROLLBACK worldline=2; :1");
+    assert_starts(fast.call("SESSION WAIT 0"), "-ERR the fast ports");
 }
 
 #[test]
@@ -120,7 +131,7 @@ fn a_retry_of_a_read_is_answered_though_versions_outlast_the_timeout() {
     });
     for _ in 0..2 {
         // So each retry comes early in a version, and reads what that version has written.
-        eventually("a commit", || fast.call("SET hot 1; SESSION WAIT 60000") == "+OK; :1");
+        eventually("a commit", || write_and_wait(&mut fast, "SET hot 1", 60_000) == ":1");
         fast.call("SET hot 1");
         let reply = fast.call(&format!("SESSION RETRY {token} GET hot"));
         if reply.ends_with(" 1]") {

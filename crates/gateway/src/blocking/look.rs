@@ -175,16 +175,13 @@ impl Conversation {
             Annex::attach_pop_note(&mut command, &[]);
         }
         let commands = [head.to_bytes(), command].concat();
-        self.has_sent_data = true;
         if let Some(refusal) = self.refusal_if_halted(turn) {
             return Err(self.of_attempt(refusal, is_write));
         }
         let Some(view) = turn.core.view() else { return Ok(Step::NeedsView) };
         let shard = shard_for(route, view).expect("a blocking command has keys");
         let worldline = view.frontier.worldline;
-        if let Some(outcome) =
-            self.admit(turn, Applicant { slot: None, is_write, has_token: false })
-        {
+        if let Some(outcome) = self.admit(turn, Applicant { slot: None, has_token: false }) {
             return outcome;
         }
         if let Route::Slot(slot) = route
@@ -299,16 +296,13 @@ impl Conversation {
     }
 
     fn answer_look(&mut self, turn: &Turn, mut session: Session, result: Result<Answer, Failure>) {
-        let Answer { at, replies } = match result {
+        let Answer { replies, .. } = match result {
             Ok(answer) => answer,
             Err(failure) => return self.fail_look(failure),
         };
-        let is_write = self.blocked.as_ref().is_some_and(|blocked| blocked.is_write);
         if self.port == Port::Session {
             session.catch_up(&turn.view().frontier);
             self.session = Some(session);
-        } else if let Some(at) = at.filter(|_| is_write) {
-            self.plain.note_write(turn, session.worldline(), at);
         }
         self.relay(&replies, 1);
     }
@@ -347,7 +341,7 @@ impl Conversation {
             // No attempt survives these.
             Refusal::Rollback(_) | Refusal::OutOfMemory => refusal,
             // The client repeats the call elsewhere, with the same token.
-            Refusal::Moved { .. } | Refusal::OutOfTouch { .. } => refusal,
+            Refusal::Moved { .. } | Refusal::OutOfTouch => refusal,
             _ => Refusal::InDoubt,
         }
     }

@@ -26,8 +26,6 @@ pub struct ClusterClient {
     pub wants_redirections: bool,
     /// A command has had `CLUSTERDOWN`, so those that came behind it must not run before it is resent.
     pub is_turned_away: bool,
-    /// Since its last wait. That write may have run on another connection, for which no wait here speaks.
-    pub has_write_elsewhere: bool,
     pub library: Library,
     pub list_check: ListCheck,
     pub random_picks: RandomPicks,
@@ -41,7 +39,6 @@ pub struct ClusterClient {
 pub struct Applicant {
     /// `None` if it is never redirected.
     pub slot: Option<u16>,
-    pub is_write: bool,
     pub has_token: bool,
 }
 
@@ -67,7 +64,7 @@ impl Conversation {
             Touch::Unsure if !(turn.is_overdue || client.is_turned_away) => {
                 return Some(Ok(Step::NeedsView));
             }
-            _ => return Some(Err(Refusal::OutOfTouch { is_write: applicant.is_write })),
+            _ => return Some(Err(Refusal::OutOfTouch)),
         }
         let is_asked = client.wants_redirections || planted("redirect a client that has not asked");
         let slot = applicant.slot.filter(|_| is_asked && self.blocked.is_none())?;
@@ -78,7 +75,7 @@ impl Conversation {
             None => layout.member(layout.owner(shard))?.address,
         };
         let to = Address(self.port.at_worker(owner));
-        Some(Err(Refusal::Moved { slot, to, is_write: applicant.is_write }))
+        Some(Err(Refusal::Moved { slot, to }))
     }
 
     /// Whether its sharded subscriptions stay when their shard leaves this worker.
@@ -92,13 +89,13 @@ impl Conversation {
         let (layout, slot) = (&turn.view().layout, slot_of(channel));
         let shard = shard_of(slot, turn.view().settings.shards);
         let to = Address(self.port.at_worker(layout.member(layout.owner(shard))?.address));
-        home.has_lost(shard).then_some(Refusal::Moved { slot, to, is_write: false })
+        home.has_lost(shard).then_some(Refusal::Moved { slot, to })
     }
 
     /// [`admit`](Self::admit) for `EXEC`, which is never redirected. One that is bound to be refused is told why.
     pub fn admit_transaction(&self, turn: &Turn) -> Option<Result<Step, Refusal>> {
         let transaction = self.transaction.as_ref().filter(|it| it.check().is_ok())?;
-        let applicant = Applicant { slot: None, is_write: transaction.has_write, has_token: false };
+        let applicant = Applicant { slot: None, has_token: false };
         self.admit(turn, applicant)
             .or_else(|| self.hold_behind_redirection(turn, transaction.slots()))
     }
@@ -110,11 +107,8 @@ impl Conversation {
 
     #[cold]
     pub fn note_sent_away(&mut self, refusal: &Refusal) {
-        if let Some(client) = &mut self.cluster_client
-            && let Refusal::Moved { is_write, .. } | Refusal::OutOfTouch { is_write } = refusal
-        {
-            client.has_write_elsewhere |= is_write;
-            client.is_turned_away |= matches!(refusal, Refusal::OutOfTouch { .. });
+        if let Some(client) = &mut self.cluster_client {
+            client.is_turned_away |= *refusal == Refusal::OutOfTouch;
         }
     }
 }

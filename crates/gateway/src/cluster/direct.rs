@@ -154,9 +154,7 @@ impl Conversation {
         let shard = shard_of(slot, view.settings.shards);
         if turn.core.server_of(shard)? != turn.home?.address
             || !turn.core.is_lane_clear(shard)
-            || self
-                .admit(turn, Applicant { slot: Some(slot), is_write, has_token: text.is_some() })
-                .is_some()
+            || self.admit(turn, Applicant { slot: Some(slot), has_token: text.is_some() }).is_some()
         {
             return None;
         }
@@ -221,15 +219,11 @@ impl Conversation {
         token: Option<&mut Token>,
         reply: Reply,
     ) -> bool {
-        let worldline = reply.worldline;
         let Some((at, replies)) = turn.core.take_direct(turn.now.time, reply) else { return false };
         let RanAt { shard, part, .. } = at;
-        self.has_sent_data = true;
-        if call.is_write {
-            self.plain.note_write(turn, worldline, at);
-        }
         if let Some(token) = token {
             let writes: Option<ShardId> = call.is_write.then_some(shard);
+            self.has_written_with_token |= call.is_write;
             release_receipt(turn, token.receipt, &mut token.session, writes);
             token.session.record_in(at.edge(), part, 1, turn.now.time);
             self.begin_token_reply(turn, &mut token.session, writes, token.basis);
@@ -252,7 +246,6 @@ impl Conversation {
         let (shard, bytes) = call.waits.expect("it waits");
         turn.scratch.clear();
         turn.scratch.extend_from_slice(commands.split_off(..bytes as usize).expect("it was kept"));
-        self.has_sent_data = true;
         self.submit_token_call(turn, token, shard, false, call.is_write);
     }
 }

@@ -97,7 +97,7 @@ impl Conversation {
             Some(redirection) if redirection.slot == slot && redirection.stands(turn) => {
                 redirection.last_at = now;
                 let to = Address(self.port.at_worker(owner));
-                Some(Err(Refusal::Moved { slot, to, is_write: command.is_write() }))
+                Some(Err(Refusal::Moved { slot, to }))
             }
             _ => self.hold_behind_redirection(turn, [slot]),
         }

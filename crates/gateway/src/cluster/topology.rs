@@ -70,7 +70,7 @@ impl Conversation {
         match (Keyword::of(args[0]).bytes(), &args[1..]) {
             (b"SLOTS", []) if is_lost && !is_cluster => return Err(Refusal::CannotKnow),
             (b"SLOTS" | b"SHARDS" | b"NODES", []) if is_lost => {
-                return Err(Refusal::OutOfTouch { is_write: false });
+                return Err(Refusal::OutOfTouch);
             }
             (b"SLOTS", []) => write_slots(&mut reply, &masters(view, port)),
             (b"SHARDS", []) => write_shards(&mut reply, &masters(view, port)),

@@ -6,7 +6,6 @@ use tidemark_dpr::Time;
 use super::Connection;
 use crate::conversation::Conversation;
 use crate::pause::Input;
-use crate::plain::{Origin, Writes};
 use crate::stopping::{ANSWER_TIMEOUT, Repeats, Stopping};
 use crate::{Port, Shared, Tag};
 
@@ -125,11 +124,6 @@ impl Connection {
         let Conversation { client_id, listing, .. } = &self.conversation;
         shared.clients.get().remove(client_id);
         listing.posting.into_iter().for_each(|id| core.retract(CLIENTS_SHARD, id));
-    }
-
-    /// Its answered writes, if a wait for them may come on another connection.
-    pub fn resumable_writes(&mut self) -> Option<(Origin, &mut Writes)> {
-        Some((self.conversation.origin()?, &mut self.conversation.plain.writes))
     }
 
     pub fn closes_once_it_has_read(&self) -> bool {

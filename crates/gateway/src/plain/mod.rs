@@ -9,24 +9,18 @@
 //! A reply counts for nothing until the client is given it. If a rollback takes it before then, the
 //! command goes back to its lane with all that followed it there, and they run again in order.
 //!
-//! A command for several shards is [`split`] into a part for each. A [`wait`] is about the writes
-//! that have already left the queue, unless it may have been [`parted`] from them.
+//! A command for several shards is [`split`] into a part for each.
 
 mod lanes;
-mod losses;
-mod parted;
 mod pipeline;
 mod queue;
 mod split;
-mod wait;
 
 pub use lanes::{BatchId, session_after};
-pub use losses::{ClosedWrites, Losses, Origin};
 pub use pipeline::Pipeline;
 pub use queue::EntryId;
 use split::Split;
 use tidemark_command::{Command, CrossSlot};
-pub use wait::{Wait, Writes};
 
 use super::cluster::{Applicant, slot_for_clients};
 use super::conversation::Conversation;
@@ -57,7 +51,6 @@ impl Conversation {
         if let Some(outcome) = self.hold_plain(turn, false, Refusal::NotRun) {
             return outcome.map_err(|refusal| {
                 let command = encode(scratch, self.database, args);
-                self.has_sent_data |= command.is_ok();
                 self.of_attempt(refusal, command.is_ok_and(Command::is_write))
             });
         }
@@ -67,12 +60,10 @@ impl Conversation {
         if runs_scripts(command) {
             command = self.annex(turn.sources, scratch)?;
         }
-        self.has_sent_data = true;
         let (is_write, route) = (command.is_write(), command.route());
         if self.cluster_client.is_some() {
             let slot = slot_for_clients(command, self.database, route?);
-            if let Some(outcome) = self.admit(turn, Applicant { slot, is_write, has_token: false })
-            {
+            if let Some(outcome) = self.admit(turn, Applicant { slot, has_token: false }) {
                 return outcome;
             }
             if let Some(outcome) = self.correct_random_pick(turn, command, route?, args) {
@@ -122,7 +113,6 @@ impl Conversation {
     /// A transaction is one plain command.
     pub fn exec_plain(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
         self.apply_patience(turn);
-        self.has_sent_data = true;
         let has_write = self.transaction.as_ref().is_some_and(|it| it.has_write);
         if let Some(outcome) = self.hold_plain(turn, true, Refusal::NotRun) {
             return outcome.map_err(|refusal| self.of_attempt(refusal, has_write));

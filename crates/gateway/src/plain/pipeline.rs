@@ -9,12 +9,11 @@ use tidemark_client_core::{Answer, Failure};
 use tidemark_command::reply::{Malformed, Reader};
 use tidemark_command::{Command, encode_command};
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Frontier, RanAt, ShardId, Time, WorldLine};
+use tidemark_dpr::{RanAt, ShardId, Time, WorldLine};
 
 use super::lanes::{BatchId, Bounds, Extension, Lanes, session_after};
 use super::queue::{EntryId, Kind, Part, Queue, Role, State};
 use super::split::{Join, Split};
-use super::wait::{Others, Wait, Writes};
 use crate::buffer::Buffer;
 use crate::intake::Timeouts;
 use crate::limits::{Forecast, Holdings, Room};
@@ -26,7 +25,6 @@ pub struct Pipeline {
     is_durable: bool,
     queue: Queue,
     lanes: Lanes,
-    pub writes: Writes,
     /// Of the connection's tokens too.
     pub timeouts: Timeouts,
     pub is_for_go_redis: bool,
@@ -64,7 +62,6 @@ impl Pipeline {
             is_durable,
             queue: Queue::default(),
             lanes: Lanes::new(is_durable),
-            writes: Writes::default(),
             timeouts: Timeouts::default(),
             is_for_go_redis: false,
             doubts: 0,
@@ -120,7 +117,7 @@ impl Pipeline {
 
     #[inline]
     pub fn holdings(&self) -> Holdings {
-        let running = self.queue.held_bytes() + self.lanes.table_bytes() + self.writes.held_bytes();
+        let running = self.queue.held_bytes() + self.lanes.table_bytes();
         Holdings { running, replies: self.lanes.reply_bytes(), ..Holdings::default() }
     }
 
@@ -160,20 +157,12 @@ impl Pipeline {
         }
     }
 
-    /// Has the next wait cover all that these shards have run so far.
-    pub fn push_probes(
-        &mut self,
-        shards: impl Iterator<Item = ShardId>,
-        frontier: &Frontier,
-        due: Time,
-    ) {
-        self.writes.follow(frontier);
-        self.writes.others = Others::Awaited(Vec::new());
-        self.push_pings(shards, Role::Probe, due);
-    }
-
     pub fn probe_senior(&mut self, its_shard: ShardId, due: Time) {
-        self.push_pings([its_shard], Role::SeniorProbe, due);
+        let mut ping = Vec::new();
+        encode_command(&mut ping, &[&b"ping"[..]]);
+        self.note_arrival(due);
+        self.push_part(its_shard, &ping, false, due, Protocol::default());
+        self.queue.part(self.end() - 1).role = Role::SeniorProbe;
     }
 
     /// Whether a command that is still in the input waits for such a probe.
@@ -182,25 +171,10 @@ impl Pipeline {
         front.is_some_and(|part| part.role == Role::SeniorProbe)
     }
 
-    fn push_pings(&mut self, shards: impl IntoIterator<Item = ShardId>, role: Role, due: Time) {
-        let mut ping = Vec::new();
-        encode_command(&mut ping, &[&b"ping"[..]]);
-        self.note_arrival(due);
-        for shard in shards {
-            self.push_part(shard, &ping, false, due, Protocol::default());
-            self.queue.part(self.queue.ids().end - 1).role = role;
-        }
-    }
-
     pub fn push_removal(&mut self, shard: ShardId, command: &[u8], due: Time) {
         self.note_arrival(due);
         self.push_part(shard, command, true, due, Protocol::default());
         self.queue.part(self.end() - 1).role = Role::Removal;
-    }
-
-    /// Has the next wait fail, since another connection's write may have been lost.
-    pub fn doubt_others(&mut self) {
-        self.writes.others = Others::MayBeLost;
     }
 
     /// Where the next command will stand.
@@ -223,10 +197,6 @@ impl Pipeline {
 
     pub fn has_unanswered_watch(&self) -> bool {
         self.queue.ids().start < self.watches_end
-    }
-
-    pub fn push_wait(&mut self, wait: Wait, protocol: Protocol) {
-        self.queue.push(Kind::Wait(wait), protocol, &[]);
     }
 
     /// A reply that is already written out.
@@ -271,12 +241,6 @@ impl Pipeline {
         self.lanes.complete(turn, &mut self.queue, id, worldline, result, front);
     }
 
-    /// Has later waits cover a write that took another path, and ran at `edge` in `worldline`.
-    #[inline]
-    pub fn note_write(&mut self, turn: &Turn, worldline: WorldLine, edge: RanAt) {
-        self.writes.note_in(worldline, edge, &turn.view().frontier);
-    }
-
     /// However the watch ended, the view now shows why.
     pub fn end_watch(&mut self) {
         (self.watches, self.watched) = (self.watches - 1, None);
@@ -309,16 +273,9 @@ impl Pipeline {
     }
 
     /// Writes the replies whose turn has come, up to the backlog, and returns whether there was one.
-    /// A wait that is at the front already ends by `last_moment`. No one part takes that long.
     #[inline]
-    pub fn answer(
-        &mut self,
-        turn: &mut Turn,
-        output: &mut Buffer,
-        mut last_moment: Time,
-    ) -> Result<bool, Malformed> {
+    pub fn answer(&mut self, turn: &mut Turn, output: &mut Buffer) -> Result<bool, Malformed> {
         let Some(view) = turn.core.view() else { return Ok(false) };
-        self.writes.follow(&view.frontier);
         if self.lanes.review(&mut self.queue, &view.frontier) {
             self.settled_until = 0;
         }
@@ -332,10 +289,7 @@ impl Pipeline {
         self.alarm = None;
         let front = self.queue.ids().start;
         let most_bytes = turn.room.backlog_bytes;
-        while output.bytes().len() < most_bytes
-            && self.answer_front(turn, output.tail(), last_moment)?
-        {
-            last_moment = last_moment.max(whole_time).min(self.cutoff);
+        while output.bytes().len() < most_bytes && self.answer_front(turn, output.tail())? {
             (self.extension.front_due, self.lacks_room) = (whole_time, false);
         }
         let has_answered = self.queue.ids().start != front;
@@ -348,12 +302,7 @@ impl Pipeline {
     }
 
     #[inline]
-    fn answer_front(
-        &mut self,
-        turn: &mut Turn,
-        output: &mut Vec<u8>,
-        last_moment: Time,
-    ) -> Result<bool, Malformed> {
+    fn answer_front(&mut self, turn: &mut Turn, output: &mut Vec<u8>) -> Result<bool, Malformed> {
         let parts = self.front_parts();
         for id in parts.start.max(self.settled_until)..parts.end {
             if !self.settle(turn, id) {
@@ -364,27 +313,15 @@ impl Pipeline {
         let front = self.queue.ids().start;
         let Some(entry) = self.queue.front_mut() else { return Ok(false) };
         let protocol = entry.protocol;
-        match &mut entry.kind {
-            Kind::Answered => output.extend_from_slice(self.queue.bytes_of(front)),
-            Kind::Wait(wait) => {
-                let mut reply = Writer::new(output, protocol).for_go_redis(self.is_for_go_redis);
-                if let Err((edge, until)) = wait.answer(turn, &mut self.writes, &mut reply) {
-                    if turn.now.time < last_moment {
-                        self.watch(turn, edge, until.min(last_moment));
-                        return Ok(false);
-                    }
-                    reply.error(Refusal::WaitCutShort.of_wait(wait.is_cluster_client));
-                }
-            }
-            Kind::Part(_) | Kind::Join(_) => {}
+        if matches!(entry.kind, Kind::Answered) {
+            output.extend_from_slice(self.queue.bytes_of(front));
         }
         let mut reply = Writer::new(output, protocol).for_go_redis(self.is_for_go_redis);
         match self.queue.pop().kind {
-            Kind::Answered | Kind::Wait(_) => {}
-            Kind::Part(part) if matches!(part.role, Role::Probe | Role::SeniorProbe) => {
-                self.retire(turn, part, true)
+            Kind::Answered => {}
+            Kind::Part(part) if matches!(part.role, Role::SeniorProbe | Role::Removal) => {
+                self.retire(turn, part)
             }
-            Kind::Part(part) if part.role == Role::Removal => self.retire(turn, part, false),
             Kind::Part(part) => self.answer_part(turn, part, &mut reply)?,
             Kind::Join(join) => self.answer_join(turn, *join, &mut reply)?,
         }
@@ -398,7 +335,7 @@ impl Pipeline {
         match self.queue.front_mut().map(|entry| &entry.kind) {
             Some(Kind::Part(_)) => front..front + 1,
             Some(Kind::Join(join)) => front + 1..front + 1 + join.parts(),
-            Some(Kind::Answered | Kind::Wait(_)) | None => front..front,
+            Some(Kind::Answered) | None => front..front,
         }
     }
 
@@ -469,7 +406,7 @@ impl Pipeline {
             Ok(reply) => out.value(&mut Reader::new(reply))?,
             Err(refusal) => self.refuse(refusal, &part, out),
         }
-        self.retire(turn, part, true);
+        self.retire(turn, part);
         Ok(())
     }
 
@@ -485,7 +422,7 @@ impl Pipeline {
             Ok(reply) => out.value(&mut Reader::new(reply))?,
             Err(refusal) => self.refuse(refusal, &parts[0], out),
         }
-        parts.into_iter().for_each(|part| self.retire(turn, part, whole.is_ok()));
+        parts.into_iter().for_each(|part| self.retire(turn, part));
         Ok(())
     }
 
@@ -503,9 +440,8 @@ impl Pipeline {
         }
     }
 
-    /// A wait covers a write only if the client was given a result for it, or its own error.
     #[inline]
-    fn retire(&mut self, turn: &Turn, part: Part, has_result: bool) {
+    fn retire(&mut self, turn: &Turn, part: Part) {
         if part.role == Role::SeniorProbe {
             self.senior_probe = Some((part.shard, self.outcome(&part).is_ok()));
         }
@@ -516,7 +452,6 @@ impl Pipeline {
                     self.failed_reads += u64::from(!part.is_write);
                 }
                 Role::Watch | Role::RecordedWatch => self.doubts += 1,
-                Role::Probe => self.doubt_others(),
                 Role::SeniorProbe | Role::Removal => {}
             }
             if matches!(self.outcome(&part), Err(Refusal::NotRun | Refusal::InDoubt)) {
@@ -525,13 +460,6 @@ impl Pipeline {
             }
             return;
         };
-        match self.lanes.needs(batch) {
-            Some(edge) if part.role == Role::Probe => self.writes.others.note(edge),
-            Some(edge) if part.is_write && has_result => {
-                self.writes.note(edge, &turn.view().frontier.cut)
-            }
-            _ => {}
-        }
         self.lanes.release(batch);
     }
 }

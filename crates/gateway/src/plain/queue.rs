@@ -7,7 +7,6 @@ use tidemark_dpr::{ShardId, Time};
 
 use super::lanes::BatchId;
 use super::split::Join;
-use super::wait::Wait;
 use crate::buffer::Buffer;
 use crate::limits::KEPT_DEPTH;
 use crate::refusal::Refusal;
@@ -27,7 +26,6 @@ pub struct Entry {
 pub enum Kind {
     /// The gateway answered it by itself, and its bytes are the reply.
     Answered,
-    Wait(Wait),
     Part(Part),
     /// A command for several shards, whose parts are the next entries.
     Join(Box<Join>),
@@ -59,8 +57,6 @@ pub enum Role {
     RecordedWatch,
     /// It removes such a record, and has no reply.
     Removal,
-    /// It has no reply, and only finds a version for a [parted](super::parted) wait to await.
-    Probe,
     /// It only shows that the senior master is there, and has no reply.
     SeniorProbe,
 }

@@ -228,7 +228,6 @@ proptest! {
         let mut rig = Rig::new();
         let id = rig.connect_to(port);
         let token = rig.new_token(id);
-        let may_wait_for_ever = script.iter().any(|(words, _)| words.contains(&"WAITAOF"));
         for (words, event) in script {
             let lead = ["", "", "SESSION ", "SESSION DO token "][usize::from(event % 4)];
             rig.say(id, &(lead.to_owned() + &words.join(" ")).replace("token", &token));
@@ -241,10 +240,6 @@ proptest! {
             }
         }
         rig.gateway.handle_end(id);
-        if may_wait_for_ever {
-            rig.commit();
-            rig.publish();
-        }
         for _ in 0..200 {
             rig.pass_ms(OP_TIMEOUT_MS);
             rig.hear(id);

@@ -10,7 +10,6 @@ mod intake;
 mod messages;
 mod order;
 mod overlap;
-mod parted;
 mod patience;
 mod plain;
 mod refusals;
@@ -22,6 +21,7 @@ mod setup;
 mod silence;
 mod stopping;
 mod tokens;
+mod waits;
 mod withheld;
 
 #[track_caller]

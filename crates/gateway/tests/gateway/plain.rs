@@ -319,9 +319,9 @@ fn a_write_that_ran_in_part_is_in_doubt() {
     rig.send(id, "MSET {a} 1 {b} 2");
     rig.serve();
     rig.respond(Outcome::OutOfMemory, &Reply::Nil);
-    rig.send(id, "MSET {a} 1 {b} 2; SESSION WAIT 0");
+    rig.send(id, "MSET {a} 1 {b} 2");
     (0..2).for_each(|_| rig.respond(Outcome::OutOfMemory, &Reply::Nil));
-    assert_eq!(rig.hear_codes(id), "-INDOUBT -OOM :1");
+    assert_eq!(rig.hear_codes(id), "-INDOUBT -OOM");
 }
 
 #[test]
@@ -334,65 +334,6 @@ fn a_part_that_is_lost_while_another_is_late_runs_again() {
     rig.serve();
     rig.serve();
     assert_eq!(rig.hear(id), ":2");
-}
-
-#[test]
-fn a_wait_covers_earlier_writes_and_not_reads_or_later_ones() {
-    let (mut rig, id) = connected(Port::Fast);
-    rig.send(id, "GET {a}; SESSION WAIT 100; INCR {a}; SESSION WAIT 100");
-    rig.serve();
-    assert_eq!(rig.hear(id), ":1 :1 :1");
-    rig.pass_ms(100);
-    assert_eq!(rig.hear(id), ":0");
-    rig.send(id, "WAITAOF 1 0 0");
-    (0..10).for_each(|_| rig.pass_ms(OP_TIMEOUT_MS));
-    assert_eq!(rig.hear(id), "");
-    commit(&mut rig);
-    assert_eq!(rig.hear(id), "*2 :1 :0");
-}
-
-#[test]
-fn a_lost_write_is_reported_once_and_only_to_a_wait() {
-    let (mut rig, id) = connected(Port::Fast);
-    rig.send(id, "INCR {a}; SESSION WAIT 0");
-    rig.serve();
-    assert_eq!(rig.hear(id), ":1 :0");
-    roll_back(&mut rig);
-    // The same shard, and the same version, in the next world-line.
-    rig.send(id, "INCR {a}");
-    rig.serve();
-    commit(&mut rig);
-    assert_eq!(rig.say(id, "WAITAOF 1 0 0; SESSION WAIT 0"), ":1 -ROLLBACK worldline=2 :1");
-
-    rig.send(id, "INCR {b}; SESSION WAIT 100000");
-    rig.serve();
-    roll_back(&mut rig);
-    assert_eq!(rig.hear(id), ":1 -ROLLBACK worldline=3");
-}
-
-#[test]
-fn a_wait_that_a_library_may_have_repeated_without_its_write_is_refused() {
-    for (port, has_token) in BOTH.into_iter().flat_map(|port| [(port, false), (port, true)]) {
-        let (mut rig, id) = connected(port);
-        assert_eq!(rig.say_codes(id, "WAITAOF 1 0 0; SESSION WAIT 100"), "-ERR -ERR");
-        let token = rig.new_token(id);
-        assert_eq!(rig.say_codes(id, "WAITAOF 1 0 0"), "-ERR");
-
-        let prefix = if has_token { format!("SESSION DO {token}") } else { String::new() };
-        rig.send(id, &format!("{prefix} INCR {{a}}; WAITAOF 1 0 0"));
-        rig.serve();
-        commit(&mut rig);
-        assert!(rig.hear(id).ends_with(":1 *2 :1 :0"));
-        assert_eq!(rig.say(id, "SESSION WAIT 0"), ":1");
-    }
-}
-
-#[test]
-fn an_unknown_command_in_a_librarys_handshake_is_no_data_command() {
-    for port in BOTH {
-        let (mut rig, id) = connected(port);
-        assert_eq!(rig.say_codes(id, "ASKING; WAITAOF 1 0 0"), "-ERR -ERR");
-    }
 }
 
 #[test]
@@ -420,49 +361,6 @@ fn an_exec_with_no_multi_is_in_doubt_only_where_a_library_may_have_repeated_it()
         commit(&mut rig);
         assert!(rig.hear(cut_short).starts_with(":1 -INDOUBT"), "{port:?}");
     }
-}
-
-#[test]
-fn a_wait_covers_the_writes_of_tokens_too() {
-    for port in BOTH {
-        let (mut rig, id) = connected(port);
-        let token = rig.new_token(id);
-        let token = rig.run(id, &token, "GET {a}");
-        assert_eq!(rig.say(id, "SESSION WAIT 0"), ":1");
-        let token = rig.run(id, &token, "INCR {a}");
-        assert_eq!(rig.say(id, "SESSION WAIT 0; WAITAOF 1 0 0"), ":0");
-        commit(&mut rig);
-        assert_eq!(rig.hear(id), "*2 :1 :0");
-
-        rig.run(id, &token, "INCR {b}");
-        roll_back(&mut rig);
-        assert_eq!(rig.say(id, "WAITAOF 1 0 0; SESSION WAIT 0"), "-ROLLBACK worldline=2 :1");
-    }
-}
-
-#[test]
-fn a_wait_covers_the_newest_write_of_a_shard_though_an_older_one_is_answered_last() {
-    let (mut rig, id) = connected(Port::Fast);
-    let [first, second] = [(); 2].map(|()| rig.new_token(id));
-    rig.send(id, &format!("SESSION DO {first} INCR {{a}}; SESSION DO {second} INCR {{a}}"));
-    rig.respond(Outcome::Ran(Version(2)), &Reply::Int(2));
-    rig.respond(Outcome::Ran(Version(1)), &Reply::Int(1));
-    rig.hear(id);
-    commit(&mut rig);
-    assert_eq!(rig.say(id, "SESSION WAIT 0"), ":0");
-}
-
-#[test]
-fn a_wait_judges_a_tokens_write_by_the_world_line_that_it_ran_in() {
-    let (mut rig, id) = connected(Port::Fast);
-    let token = rig.new_token(id);
-    rig.send(id, &format!("SESSION DO {token} INCR {{a}}"));
-    // The reply comes in the same turn as news of the rollback, and of its version's reuse.
-    rig.deliver(Outcome::Ran(Version(1)), &Reply::Int(1));
-    rig.roll_back();
-    commit(&mut rig);
-    assert!(rig.hear(id).ends_with(":1"));
-    assert_eq!(rig.say(id, "SESSION WAIT 0"), "-ROLLBACK worldline=2");
 }
 
 #[test]

@@ -327,19 +327,21 @@ fn a_series_of_rollbacks_does_not_put_off_a_command_for_several_shards_without_e
     }
 }
 
+/// A wait for a token whose write is not committed.
+fn long_wait(rig: &mut Rig, id: ConnectionId) -> String {
+    let token = rig.new_token(id);
+    format!("SESSION WAIT 20000 {}", rig.run(id, &token, "INCR {a}"))
+}
+
 #[test]
 fn a_wait_ends_in_time_if_its_pipeline_has_written() {
-    for wait in ["WAITAOF 1 0 0", "SESSION WAIT 9000", "SESSION WAIT 9000 token"] {
-        let mut rig = Rig::new();
-        let id = rig.connect_stock(Port::Fast);
-        let token = rig.new_token(id);
-        let wait = wait.replace("token", &rig.run(id, &token, "INCR {a}"));
-        rig.send(id, &format!("INCR {{b}}; {wait}"));
-        rig.serve();
-        assert_eq!(rig.hear(id), ":1");
-        let heard = first_heard(&mut rig, id, |_, _| {});
-        assert_eq!(heard, (MAX_SILENCE_MS, "-TRYAGAIN".into()), "{wait}");
-    }
+    let mut rig = Rig::new();
+    let id = rig.connect_stock(Port::Fast);
+    let wait = long_wait(&mut rig, id);
+    rig.send(id, &format!("INCR {{b}}; {wait}"));
+    rig.serve();
+    assert_eq!(rig.hear(id), ":1");
+    assert_eq!(first_heard(&mut rig, id, |_, _| {}), (MAX_SILENCE_MS, "-TRYAGAIN".into()));
 }
 
 #[test]
@@ -347,11 +349,12 @@ fn a_wait_ends_in_time_if_a_short_piece_has_written_just_before_its_long_one() {
     for (pause_ms, expected) in [(0, "-TRYAGAIN"), (OP_TIMEOUT_MS + 1, ":1")] {
         let mut rig = Rig::new();
         let id = rig.connect_stock(Port::Fast);
+        let wait = long_wait(&mut rig, id);
         rig.send(id, "INCR {a}");
         rig.serve();
         assert_eq!(rig.hear(id), ":1");
         rig.pass_ms(pause_ms);
-        rig.send(id, &format!("GET {{a}}{}; SESSION WAIT 9000", "x".repeat(6001)));
+        rig.send(id, &format!("GET {{a}}{}; {wait}", "x".repeat(6001)));
         rig.serve();
         rig.hear(id);
         let (_, heard) = first_heard(&mut rig, id, |rig, now_ms| {
@@ -362,18 +365,6 @@ fn a_wait_ends_in_time_if_a_short_piece_has_written_just_before_its_long_one() {
         });
         assert_eq!(heard, expected);
     }
-}
-
-#[test]
-fn a_wait_at_the_front_ends_in_time_if_a_write_has_run_behind_it() {
-    let mut rig = Rig::new();
-    let id = rig.connect_stock(Port::Fast);
-    rig.send(id, "INCR {a}");
-    rig.serve();
-    rig.hear(id);
-    rig.send(id, "WAITAOF 1 0 0; INCR {b}");
-    rig.serve();
-    assert_eq!(first_heard(&mut rig, id, |_, _| {}), (MAX_SILENCE_MS, "-TRYAGAIN".into()));
 }
 
 #[test]
@@ -397,28 +388,28 @@ fn a_long_wait_at_the_front_is_answered_but_no_write_that_waited_with_it_runs() 
 fn a_wait_that_is_sent_alone_has_no_limit() {
     let mut rig = Rig::new();
     let id = rig.connect_stock(Port::Fast);
+    let wait = long_wait(&mut rig, id);
     rig.send(id, "INCR {a}");
     rig.serve();
     rig.hear(id);
-    rig.send(id, "WAITAOF 1 0 0");
+    rig.send(id, &wait);
     let heard = first_heard(&mut rig, id, |rig, now_ms| {
         if now_ms == 9000 {
             rig.commit();
             rig.publish();
         }
     });
-    assert_eq!(heard, (9000, "*2".into()));
+    assert_eq!(heard, (9000, ":1".into()));
 }
 
 /// The first reply to a wait that comes once `writes` are answered, while commits stall for 9 s.
-fn wait_after(library: &str, writes: &str, wait: &str) -> String {
+fn wait_after(library: &str, writes: &str, before: &str) -> String {
     let mut rig = Rig::new();
     let id = rig.connect_stock(Port::Fast);
     if !library.is_empty() {
         rig.say(id, &format!("CLIENT SETINFO LIB-NAME {library}"));
     }
-    let token = rig.new_token(id);
-    let wait = wait.replace("token", &rig.run(id, &token, "INCR {a}"));
+    let wait = before.to_owned() + &long_wait(&mut rig, id);
     for piece in [writes, &wait] {
         rig.send(id, piece);
         rig.serve_all(|_| Some(&Reply::Int(1)));
@@ -440,17 +431,16 @@ fn sets(count: usize, bytes: usize) -> String {
 
 #[test]
 fn a_wait_after_large_writes_has_no_limit_unless_they_may_be_sent_again() {
-    for (library, writes, wait, heard) in [
-        ("", sets(1, 2000), "WAITAOF 1 0 0", "*2"),
-        ("", sets(1, 30_000), "SESSION WAIT 20000", ":1"),
-        ("", sets(5, 500), "SESSION WAIT 20000 token", ":1"),
-        ("ioredis", sets(50, 500), "WAITAOF 1 0 0", "*2"),
-        ("", sets(50, 500), "WAITAOF 1 0 0", "-TRYAGAIN"),
-        ("", sets(1, 2000), "INCR {a}; WAITAOF 1 0 0", "-TRYAGAIN"),
-        ("", sets(1, 2000), "WAITAOF 1 0 0; INCR {a}", "-TRYAGAIN"),
-        ("redis-py", sets(1, 2000), "WAITAOF 1 0 0", "-TRYAGAIN"),
+    for (library, writes, before, heard) in [
+        ("", sets(1, 2000), "", ":1"),
+        ("", sets(1, 30_000), "", ":1"),
+        ("", sets(5, 500), "", ":1"),
+        ("ioredis", sets(50, 500), "", ":1"),
+        ("", sets(50, 500), "", "-TRYAGAIN"),
+        ("", sets(1, 2000), "INCR {a}; ", "-TRYAGAIN"),
+        ("redis-py", sets(1, 2000), "", "-TRYAGAIN"),
     ] {
-        assert_eq!(wait_after(library, &writes, wait), heard, "{library}: {wait}");
+        assert_eq!(wait_after(library, &writes, before), heard, "{library}: {before}");
     }
 }
 

@@ -98,7 +98,6 @@ pub struct Tally {
     pub keys: u64,
     /// Results on the durable port.
     pub final_answers: u64,
-    pub losses_told_by_waits: u64,
     pub whole_chains: u64,
     /// Those that the cluster finished although no client was given their reply.
     pub whole_chains_unanswered: u64,
@@ -135,12 +134,7 @@ impl fmt::Display for Report {
              {retries_answered} retries answered, {replies_compared} replayed replies compared",
             self.tally.longest_loss_ms
         )?;
-        let Tally { final_answers, losses_told_by_waits, .. } = self.tally;
-        writeln!(
-            f,
-            "{final_answers} results on the durable port, {losses_told_by_waits} losses told by \
-             waits on the fast port"
-        )?;
+        writeln!(f, "{} results on the durable port", self.tally.final_answers)?;
         let Tally { whole_chains, whole_chains_unanswered, refused_chains, .. } = self.tally;
         if whole_chains + refused_chains > 0 {
             writeln!(

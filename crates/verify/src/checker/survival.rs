@@ -66,7 +66,6 @@ impl<'a> Checker<'a> {
             }
         }
         endings.iter().for_each(|ending| self.check_untold_loss(ending));
-        connections.iter().for_each(|connection| self.check_reported_losses(connection));
     }
 
     /// Returns the writes that the final read shows, and marks those that it shows to be gone.

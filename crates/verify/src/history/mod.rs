@@ -164,20 +164,11 @@ pub struct SessionLog {
     pub is_over: bool,
     /// Its first token was asked for no earlier than this.
     pub began: Time,
-    /// Set it if the gateway takes this connection's first wait for a possible repeat, as it does
-    /// for ioredis. That wait covers every write in the cluster.
-    pub may_be_resuming: bool,
 }
 
 impl SessionLog {
     pub fn new(kind: SessionKind) -> SessionLog {
-        SessionLog {
-            kind,
-            events: Vec::new(),
-            is_over: false,
-            began: Time(0),
-            may_be_resuming: false,
-        }
+        SessionLog { kind, events: Vec::new(), is_over: false, began: Time(0) }
     }
 
     /// `replied` is when the outcome became known, even if that was by giving up.
@@ -219,8 +210,6 @@ pub enum Outcome {
     },
     Acked,
     Rollback(#[serde(with = "RollbackFields")] Rollback),
-    /// The `ROLLBACK` that a wait gets on the fast port, which gives no numbers.
-    LostWrite,
     /// `TRYAGAIN`, or `OOM` without a token.
     NotRun,
     /// `HALTED`: not run, because an earlier operation of a connection's session failed.
@@ -233,8 +222,8 @@ pub enum Outcome {
     Expired,
     /// Anything else. It is a violation.
     Error(Box<str>),
-    /// The `ERR` of a wait whose client may have left a lost write on another connection.
-    MayBeParted,
+    /// The `ERR` that a wait with no token gets on the fast port.
+    WaitRefused,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -255,9 +244,8 @@ impl fmt::Display for Outcome {
             }
             Outcome::Acked => f.write_str("OK"),
             Outcome::Rollback(rollback) => rollback.fmt(f),
-            Outcome::LostWrite => f.write_str("ROLLBACK"),
             Outcome::NotRun => f.write_str("TRYAGAIN"),
-            Outcome::MayBeParted => f.write_str("ERR, for another connection's writes"),
+            Outcome::WaitRefused => f.write_str("ERR, for a wait on the fast port"),
             Outcome::Halted => f.write_str("HALTED"),
             Outcome::Unknown => f.write_str("fate unknown"),
             Outcome::Dropped => f.write_str("reply dropped"),

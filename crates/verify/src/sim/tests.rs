@@ -145,9 +145,6 @@ mod planted {
         a_held_reply_called_not_run_is_caught: "call a held reply not run",
         a_write_that_ran_in_part_called_not_run_is_caught: "refuse a write that ran in part",
         a_stuck_connection_is_caught: "hold a reply past its time",
-        a_wait_that_ends_too_soon_is_caught: "wait for a shard's first write only",
-        a_wait_that_invents_a_loss_is_caught: "report a write that survived",
-        a_wait_that_forgets_a_lost_write_is_caught: "forget a lost plain write",
         info_from_a_stale_view_is_caught: "answer INFO from a stale view",
     }
 }

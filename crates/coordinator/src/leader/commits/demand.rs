@@ -13,7 +13,7 @@
 //! idle shards along while that worker's disks sync. A worker may always seal, so a stale permit
 //! costs one early version and no more.
 //!
-//! `SESSION WAIT` with a time limit, `WAITAOF`, `RETRY`, a reply that is withheld until its commit
+//! `SESSION WAIT` with a time limit, `RETRY`, a reply that is withheld until its commit
 //! and a message that has a subscriber all count as waiting. The client's word of it is only a
 //! hint: if it is lost, the timer seals. A large cluster, or one that uses relays, keeps to its
 //! timers.

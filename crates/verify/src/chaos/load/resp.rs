@@ -137,7 +137,9 @@ pub fn value(workload: &Workload, ask: Ask, reply: &Reply) -> Outcome {
 pub fn outcome(ask: Ask, reply: &Reply) -> Outcome {
     let understood = match (ask, reply) {
         (_, Reply::Error(error)) => match error.split(' ').next() {
-            Some("ROLLBACK") if !error.contains(" kept=") => Some(Outcome::LostWrite),
+            Some("ERR") if error.contains("fast ports cannot confirm") => {
+                Some(Outcome::WaitRefused)
+            }
             Some("ROLLBACK") => rollback(error).map(Outcome::Rollback),
             Some("TRYAGAIN" | "OOM" | "CLUSTERDOWN") => Some(Outcome::NotRun),
             Some("HALTED") => Some(Outcome::Halted),

@@ -82,43 +82,28 @@ fn pipelined_plain_commands_keep_their_order_unless_one_got_indoubt() {
 }
 
 #[test]
-fn a_wait_covers_the_writes_before_it_that_no_wait_has_reported() {
-    guards(Rule::CommittedIsForEver, &[Fast], |s, broken| {
-        let [push] = s.on_one_key([Push]);
-        s.run(0, push, Int(1));
-        if !broken {
-            s.say(0, Ask::Info, Outcome::LostWrite);
-        }
-        s.commit(0, 1);
-        s.ends_with(push, &[]);
-    });
+fn a_wait_on_the_fast_port_is_refused() {
+    for committed in [0, 1] {
+        guards(Rule::Protocol, &[Fast], |s, broken| match broken {
+            true => s.commit(0, committed),
+            false => s.say(0, Ask::Info, Outcome::WaitRefused),
+        });
+    }
 }
 
 #[test]
-fn each_rollback_that_a_wait_gets_takes_a_lost_write() {
-    guards(Rule::ToldExactly, &[Fast], |s, broken| {
-        let ([first], [second]) = (s.on_one_key([Push]), s.on_one_key([Push]));
-        s.run(0, first, Int(1));
-        s.run(0, second, Int(1));
-        (0..2).for_each(|_| s.say(0, Ask::Info, Outcome::LostWrite));
-        s.ends_with(first, &[]);
-        s.ends_with(second, &[second.value()][..usize::from(broken)]);
-    });
-}
-
-#[test]
-fn a_wait_with_nothing_to_wait_for_gives_one() {
-    guards(Rule::Protocol, &[Fast, Durable], |s, broken| {
-        let [push] = s.on_one_key([Push]);
-        s.run(usize::from(broken), push, Int(1));
-        s.commit(usize::from(broken), 0);
-        s.ends_with(push, &[push.value()]);
-    });
+fn a_wait_on_the_durable_port_gives_one() {
+    for wrong in [Outcome::WaitRefused, Outcome::Progress { committed: 0, issued: None }] {
+        guards(Rule::Protocol, &[Durable], |s, broken| match broken {
+            true => s.say(0, Ask::Info, wrong.clone()),
+            false => s.commit(0, 1),
+        });
+    }
 }
 
 #[test]
 fn a_plain_command_is_never_halted_or_told_of_a_rollback() {
-    for refusal in [Outcome::Halted, Outcome::LostWrite, rollback(0, 1)] {
+    for refusal in [Outcome::Halted, Outcome::WaitRefused, rollback(0, 1)] {
         guards(Rule::Protocol, &[Fast], |s, broken| {
             let [push] = s.on_one_key([Push]);
             s.say(0, Ask::Do(push), if broken { refusal.clone() } else { Outcome::NotRun });
@@ -177,48 +162,6 @@ fn only_a_fault_of_its_own_server_may_end_a_connection_to_a_cluster_port() {
                 resent: 0,
                 cluster_port: Some(own),
             });
-        });
-    }
-}
-
-#[test]
-fn in_calm_a_wait_is_refused_only_within_a_minute_of_a_possible_rollback() {
-    for flaw in ["too late", "no rollback"] {
-        guards(Rule::Protocol, &[SessionKind::Fast], |s, broken| {
-            let has = |it| broken && flaw == it;
-            s.history.faults[0].may_roll_back = !has("no rollback");
-            let seconds = if has("too late") { 61 } else { 59 };
-            s.now = Time(0) + s.history.recovery + Duration::from_secs(seconds);
-            s.say(0, Ask::Info, Outcome::MayBeParted);
-        });
-    }
-}
-
-#[test]
-fn a_later_wait_is_refused_only_if_it_may_have_left_a_lost_write_behind() {
-    for flaw in ["another waiter", "another writer", "written since"] {
-        guards(Rule::Protocol, &[SessionKind::Fast; 2], |s, broken| {
-            let has = |it| broken && flaw == it;
-            s.history.sessions[0].may_be_resuming = !has("another waiter");
-            s.history.sessions[1].may_be_resuming = !has("another writer");
-            let [push] = s.on_one_key([Push]);
-            s.sleep(if has("written since") { 10_000 } else { 0 });
-            s.run(1, push, Int(1));
-            s.ends_with(push, &[push.value()]);
-            s.sleep(120_000);
-            s.say(0, Ask::Info, Outcome::MayBeParted);
-        });
-    }
-}
-
-#[test]
-fn a_wait_behind_no_write_gives_0_only_if_it_may_be_a_repeat() {
-    for flaw in ["another library", "not its first"] {
-        guards(Rule::Protocol, &[SessionKind::Fast], |s, broken| {
-            let has = |it| broken && flaw == it;
-            s.history.sessions[0].may_be_resuming = !has("another library");
-            s.commit(0, has("not its first").into());
-            s.commit(0, 0);
         });
     }
 }

@@ -18,7 +18,6 @@ use crate::sim::process::{Inbox, Program};
 
 /// It sends no more while this many commands are unanswered.
 const MAX_UNANSWERED: usize = 12;
-pub const LONGEST_WAIT_MS: u64 = 200;
 
 pub struct PlainClient {
     port: Port,
@@ -90,10 +89,9 @@ impl PlainClient {
                 shard = env.dice.pick(&shards);
             }
         }
-        // A wait is refused on a connection that has sent nothing else.
         let may_wait = !self.is_for_cluster && (self.socket.is_some() || !bytes.is_empty());
         if env.dice.chance(0.2) && may_wait {
-            bytes += &render(&match env.dice.pick(&[0, 20, LONGEST_WAIT_MS]) {
+            bytes += &render(&match env.dice.pick(&[0, 20, 200]) {
                 ms if ms > 0 && env.dice.chance(0.5) => format!("WAITAOF 1 0 {ms}"),
                 ms => format!("SESSION WAIT {ms}"),
             });
@@ -159,7 +157,7 @@ impl PlainClient {
         }
         if ops.is_empty() {
             let outcome = match reply {
-                Reply::Error(it) if it.starts_with("ROLLBACK worldline=") => Outcome::LostWrite,
+                Reply::Error(it) if it.starts_with("ERR the fast ports") => Outcome::WaitRefused,
                 Reply::Array(mut both) if both.len() == 2 => read(env, Ask::Info, both.remove(0)),
                 reply => read(env, Ask::Info, reply),
             };

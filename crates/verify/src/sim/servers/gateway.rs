@@ -15,7 +15,6 @@ use tidemark_worker::Worker;
 
 use crate::sim::env::{Env, GATEWAY_PORT, worker_address};
 use crate::sim::network::{Arrival, Me, Socket, address};
-use crate::sim::players::plain::LONGEST_WAIT_MS;
 use crate::sim::players::redis::parse;
 use crate::sim::process::{Inbox, Program, Wires};
 
@@ -46,8 +45,7 @@ struct Owed {
 impl Owed {
     /// A gateway that wakes from a pause gives an overdue command a quarter of the timeout more.
     fn is_stuck(&mut self, now: Time, op_timeout: Duration) -> bool {
-        let limit = op_timeout + Duration::from_millis(LONGEST_WAIT_MS);
-        let is_overdue = |&came: &Time| now > came.max(self.last_reply) + limit;
+        let is_overdue = |&came: &Time| now > came.max(self.last_reply) + op_timeout;
         let since = self.overdue_since.unwrap_or(now);
         self.overdue_since = self.arrivals.front().is_some_and(is_overdue).then_some(since);
         self.overdue_since.is_some_and(|since| now > since + op_timeout / 3)

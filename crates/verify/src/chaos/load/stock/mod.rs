@@ -184,7 +184,7 @@ impl<'a> Caller<'a> {
             let words = workload.command(op).0;
             batch.extend(proxy.expect(Ask::Do(op), &words).then_some((Ask::Do(op), words)));
         }
-        // A wait speaks for one connection, and a cluster client would choose any.
+        // A wait has no key, so a cluster client would send it to any worker.
         if rng.random_bool(0.1) && !proxy.is_cluster {
             let ms = (rng.random_range(0..2) * 1000 + 1 + self.number).to_string();
             let wait = match self.kind.is_plain() && rng.random_bool(0.5) {

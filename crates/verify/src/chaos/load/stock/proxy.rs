@@ -201,8 +201,7 @@ impl<'a> Proxy<'a> {
     }
 
     fn new_log(&self) -> SessionLog {
-        let may_be_resuming = self.name.starts_with("ioredis") && !self.is_cluster;
-        SessionLog { is_over: true, may_be_resuming, ..SessionLog::new(self.kind) }
+        SessionLog { is_over: true, ..SessionLog::new(self.kind) }
     }
 
     fn blame(&self, connection: &Connection, who: End) {
@@ -375,11 +374,6 @@ impl<'a> Proxy<'a> {
                 if self.kind.is_plain() && error.starts_with("INDOUBT this attempt failed") =>
             {
                 Outcome::NotRun
-            }
-            Reply::Error(error)
-                if error.starts_with("ERR your client may have sent this wait's") =>
-            {
-                Outcome::MayBeParted
             }
             _ => outcome(attempt.ask, reply),
         }
