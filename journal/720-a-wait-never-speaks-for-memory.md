@@ -29,6 +29,6 @@ A fast write no longer updates a table of its connection's.
 | The cases of A126, A129 (two), A130 and A159 | Merged into A148's, since nothing before a wait matters. That one now hides its library's name, and needs no delay. A94, A97 and A98 keep their scenes |
 | Three planted bugs of the simulator | Deleted with the code that held them |
 | The checkers in `crates/verify` and `outside` | They demand `ERR` on the fast port and 1 on the durable port. Their tests of reported losses went. A fast write is no longer proved by a wait |
-| The simulator's check for a stuck connection | Stricter by the 200 ms that it allowed a wait |
+| The simulator's check for a stuck connection | Unchanged. We first took away the 200 ms that it allowed for a wait. A seed with chains then failed on a silence of 1.33 timeouts, which the contract allows, so the old limit is back |
 | `ports.rs` and `cluster.rs` in `crates/cli`, `test_ports.py`, `outside/ports.py` | They expect the new replies, or wait on a token |
 | `load_keys`, and the cases of A78 (two), E151 and E204 | They used `WAITAOF` to set their scenes, and now wait in a session |

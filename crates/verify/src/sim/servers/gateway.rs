@@ -33,6 +33,9 @@ pub struct GatewayProcess {
     owed: BTreeMap<Socket, Owed>,
 }
 
+/// A reply may take longer than the timeout, since the contract allows a silence of half as much again.
+const SLACK: Duration = Duration::from_millis(200);
+
 /// The replies that a connection waits for. A client could not tell a gateway that is stuck from
 /// one that is paused or cut off, so this is checked at the gateway, by its own clock.
 #[derive(Debug, Default)]
@@ -45,7 +48,8 @@ struct Owed {
 impl Owed {
     /// A gateway that wakes from a pause gives an overdue command a quarter of the timeout more.
     fn is_stuck(&mut self, now: Time, op_timeout: Duration) -> bool {
-        let is_overdue = |&came: &Time| now > came.max(self.last_reply) + op_timeout;
+        let limit = op_timeout + SLACK;
+        let is_overdue = |&came: &Time| now > came.max(self.last_reply) + limit;
         let since = self.overdue_since.unwrap_or(now);
         self.overdue_since = self.arrivals.front().is_some_and(is_overdue).then_some(since);
         self.overdue_since.is_some_and(|since| now > since + op_timeout / 3)
