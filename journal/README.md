@@ -307,6 +307,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 | 570 | [Why one copy cannot hide a stalled disk](570-why-one-copy-cannot-hide-a-stall.md) |
 | 720 | [A wait with no token never speaks for an answer from memory](720-a-wait-never-speaks-for-memory.md) |
+| 760 | [A chain takes only simple steps](760-simple-steps.md) |
 
 ## Bugs
 

@@ -12,6 +12,6 @@ An independent check of the fix for [A114](bug-A114-drain-leaves-chains-in-part.
 
 **Fix.** The steps run as at their chain's opening, and no key expires while a whole backup is being restored.
 
-**Test.** `A128_a_restore_leaves_chains_in_part_once_their_keys_expire.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.
 
 **Cost.** A restore needs memory for the backup's expired keys until it ends.

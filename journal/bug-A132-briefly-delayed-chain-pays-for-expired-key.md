@@ -14,6 +14,6 @@ An independent check found it on real processes. It is a sibling of [A128](bug-A
 
 **Fix.** Both timers are deleted. A hold now stops the clock of each key that it needs unchanged: the steps on that key run as of the check, the sweep passes it over, and any other command that finds it due waits for the chain. The check's time is logged with the hold. That also closes both siblings, and the contract's exception for a key that expires after a credit has run.
 
-**Test.** `A132_a_briefly_delayed_chain_pays_for_an_expired_key.py` in `tests/bugs/cases`. In the worker's `holds.rs`, `a_key_that_a_chain_needs_expires_only_once_the_chain_is_over` has a field's deadline, a restored hold and a rival too.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.
 
 **Cost.** While a chain's shard is down, even a read of such a key waits once it is due, and so does a `KEYS` or `SCAN` that would name it. `DBSIZE` counts it. Each turn of its worker looks past every such key's alarm.

@@ -11,4 +11,4 @@ An independent check of the operator's tools found it on 15991d7d. It is a sibli
 
 **Fix.** [A132's](bug-A132-briefly-delayed-chain-pays-for-expired-key.md). The offer does not expire while the chain holds it, so the backup has it, and both clusters finish the chain.
 
-**Test.** `A134_a_restore_does_not_pay_back_a_delayed_chain.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.

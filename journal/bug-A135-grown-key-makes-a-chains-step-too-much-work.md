@@ -11,6 +11,6 @@ An independent check of [logged holds](480-logged-holds.md) found it on real pro
 
 **Fix.** A step whose work grows with its key now limits what others may add to that key. A sibling went with it: an `SPOP` could draw a short member in its check, and one over the limit on replies in its step. The check now allows for the longest draw.
 
-**Test.** `A135_others_grow_a_key_until_a_delayed_chains_step_is_too_much_work.py` in `tests/bugs/cases`. The worker's `holds.rs` has each trim, and the `SPOP`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.
 
 **Cost.** Others' writes wait once they have added that much. A first version let nobody add anything, which caused [D189](bug-D189-burst-of-trimming-chains-times-out.md).

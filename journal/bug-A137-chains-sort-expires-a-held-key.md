@@ -13,4 +13,4 @@ An independent check of [A132](bug-A132-briefly-delayed-chain-pays-for-expired-k
 
 **Fix.** Nothing removes a key whose clock is stopped. To another chain's check it is still there, as nobody has yet seen it gone. A chain's `SORT` may no longer have a pattern at all.
 
-**Test.** `A137_a_chains_sort_expires_a_key_that_another_holds.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.

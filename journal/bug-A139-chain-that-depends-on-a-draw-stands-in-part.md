@@ -10,4 +10,4 @@ An independent check of [A135](bug-A135-grown-key-makes-a-chains-step-too-much-w
 
 **Fix.** Such a chain is refused whole. After an `SPOP`, only commands that succeed on any set may name that key.
 
-**Test.** `A139_a_chain_that_depends_on_a_draw_stands_in_part.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.

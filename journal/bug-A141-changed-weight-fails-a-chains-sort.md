@@ -10,4 +10,4 @@ An independent check of [A137](bug-A137-chains-sort-expires-a-held-key.md)'s fix
 
 **Fix.** A chain whose `SORT` has such a pattern is refused whole.
 
-**Test.** `A141_a_changed_weight_fails_a_chains_sort.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.

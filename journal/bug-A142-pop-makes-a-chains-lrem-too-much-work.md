@@ -10,4 +10,4 @@ An independent check found it. [A135](bug-A135-grown-key-makes-a-chains-step-too
 
 **Fix.** `LREM` needs its list unchanged again, so chains that remove from one list run in turn.
 
-**Test.** `A142_a_pop_makes_a_chains_lrem_too_much_work.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.

@@ -10,4 +10,4 @@ An independent check of [D189](bug-D189-burst-of-trimming-chains-times-out.md)'s
 
 **Fix.** A trim that finds the count of additions past its bound waits for the key's earlier holds, and later chains wait for it.
 
-**Test.** `A143_pending_additions_make_a_chains_trim_too_much_work.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.

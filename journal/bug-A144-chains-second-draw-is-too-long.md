@@ -10,6 +10,6 @@ An independent check found it on 17b4b48b. It is a sibling of [A139](bug-A139-ch
 
 **Fix.** A chain's draws from one set share the limit on a step's reply. What a later draw can get is among what the check's draws could, so it fits.
 
-**Test.** `A144_a_chains_second_draw_is_too_long.py` in `tests/bugs/cases`. The worker has `a_second_draw_is_checked_on_what_the_first_might_leave`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.
 
 **Cost.** A chain that draws n times from one set is refused if one draw could pass an nth of a megabyte.

@@ -12,7 +12,7 @@ An independent check found it on 17b4b48b. It is a sibling of [A135](bug-A135-gr
 **Fix.** A step whose hold is in place has no limit on work, nor has a later check of it. The contract says that our own limits never fail a chain that has begun, and A135, A140, A142 and A143 had each mended one estimate of that work.
 The proposed fix was not taken. Chains that trim a large leaderboard would then run one at a time, which is [D189](bug-D189-burst-of-trimming-chains-times-out.md) again.
 
-**Test.** `A146_a_push_moves_long_members_into_a_chains_trim.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.
 
 **Cost.** In this race the worker pauses for as long as the removal takes, which can pass P48's bound. The hold still bounds the number of elements.
 A removal of gigabytes could outlast the time that a worker is given for one turn. That was not tried.

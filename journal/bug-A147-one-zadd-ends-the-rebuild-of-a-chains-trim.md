@@ -10,4 +10,4 @@ An independent check of the fixes for A142 and A143 found it. It is a sibling of
 
 **Fix.** That of [A146](bug-A146-push-moves-long-members-into-a-chains-trim.md), which also has the cost.
 
-**Test.** `A147_one_zadd_ends_the_rebuild_of_a_chains_trim.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.

@@ -13,6 +13,6 @@ An independent check found it on 17b4b48b. It is a sibling of [A114](bug-A114-dr
 
 **Fix.** A hold's ids are hashed with no seed. They need no secret, since two keys with one id only wait for each other, as one name in two databases always has.
 
-**Test.** `A150_a_new_key_for_tokens_leaves_chains_in_part.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ An independent check found it on 8a31f413. It is what [A146](bug-A146-push-moves
 
 **Fix.** A trim needs its key unchanged if that has over 300 MB, which is a request's limit on work. Below that, the step's lack of a limit covers it.
 
-**Test.** `A154_a_chains_trim_hangs_its_worker_twice.py` in `tests/bugs/cases`. The scene of 1.8 GB held after the fix. The case has 400 MB, and requires the wait.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.
 
 **Cost.** Others' writes to such a key wait for a chain that trims it, and such chains run in turn.

@@ -10,6 +10,6 @@ An independent check found it on 8a31f413. It is a contrived sibling of [A144](b
 
 **Fix.** As proposed.
 
-**Test.** `A155_an_expiry_after_a_draw_hides_long_members.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.
 
 **Cost.** Such a chain is refused.

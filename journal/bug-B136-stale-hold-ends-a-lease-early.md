@@ -14,4 +14,4 @@ An independent check found it on real processes. [A132](bug-A132-briefly-delayed
 
 **Fix.** A step takes its time from its own chain's hold, and only for the keys that this hold stops. A key keeps the latest of its holds' times.
 
-**Test.** `B136_a_stale_hold_makes_a_chains_lease_end_early.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.

@@ -10,4 +10,4 @@ An independent check found it. [A137](bug-A137-chains-sort-expires-a-held-key.md
 
 **Fix.** A chain whose `SORT` has such a pattern is refused whole.
 
-**Test.** `B137_a_chains_sort_copies_a_held_key_past_its_deadline.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.

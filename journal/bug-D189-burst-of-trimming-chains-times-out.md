@@ -10,4 +10,4 @@ An independent check found it. It is a regression of [A135](bug-A135-grown-key-m
 
 **Fix.** Trims and additions share a key again. The additions are counted as a counter's drift is, and wait only once removing them could take nearly half of a step's margin of work.
 
-**Test.** `D189_a_burst_of_chains_that_trim_one_key_times_out.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.

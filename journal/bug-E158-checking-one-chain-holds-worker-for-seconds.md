@@ -8,4 +8,4 @@ The independent check of chains, scripts, queues and messages found it on 3dcb6e
 
 **Fix.** Only a chain's first 64 KiB are tried so. The rest is left to the check of [370](370-checking-a-chain-first.md), which has one request's bound. A bad argument there still refuses the chain whole, but takes a number.
 
-**Test.** This bug's case.
+**Test.** The worker's `checking_the_largest_chain_takes_no_more_work_than_one_request_may` counts the work. It replaced a case that went by the clock.

@@ -10,4 +10,4 @@ Promise: clients.md, which refuses such a chain only if the `LPOP` would fail.
 
 **Fix.** The second run ignores a condition's failure. It costs nothing.
 
-**Tests.** `a_debits_short_deadline_does_not_refuse_its_chain` in `crates/worker/src/tests/holds.rs`, and `E169_a_chain_is_refused_for_a_debits_short_deadline.py` in `tests/bugs/cases`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.

@@ -97,6 +97,49 @@ fn chains_that_began_without_a_check_are_finished_from_a_log_and_from_a_backup()
     }
 }
 
+/// Six chains of `fixtures/make_any_steps.py` had begun, and one of their keys has since expired.
+fn assert_whole_but_for_the_last_chain(cluster: &Cluster) {
+    let ask = |command: &str| -> Vec<String> {
+        let reply: Value = cluster.connect().call(command).unwrap();
+        let items = reply.into_sequence().unwrap_or_else(|single| vec![single]);
+        items.iter().map(|item| from_redis_value(item).unwrap()).collect()
+    };
+    for (command, expected) in [
+        ("MGET {b}gold {b}paid", "40 60"),
+        ("GET {c}sales", "6"),
+        ("MGET {a}owned {a}token-owned {a}late-offer {a}name {a}float", "sword shield bow ann 0.5"),
+        ("LRANGE {a}recent 0 -1", "4 5"),
+        ("SCARD {a}deck", "1"),
+        ("LRANGE {a}sold 0 -1", "1"),
+        ("XLEN {a}ledger", "1"),
+    ] {
+        assert_eq!(ask(command).join(" "), expected, "{command}");
+    }
+}
+
+#[test]
+fn chains_whose_steps_are_no_longer_allowed_are_finished_from_a_backup() {
+    let (old, restored) = (unpack("any-steps"), Cluster::up("--shards 2 --workers 2"));
+    let restore = restored.command("restore").arg(old.scratch().join("backup")).output();
+    assert!(restore.unwrap().status.success());
+    assert_whole_but_for_the_last_chain(&restored);
+}
+
+#[test]
+fn chains_whose_steps_are_no_longer_allowed_are_finished_from_a_log_and_a_retry_has_the_reply() {
+    let mut cluster = unpack("any-steps");
+    move_to_old_ports(&mut cluster);
+    let Some((_running, tokens)) = start_an_hour_later(&cluster) else { return };
+    common::eventually("every chain to end", || {
+        let counts = cluster.status().0["chains"].take();
+        counts["begun"] == 7 && counts["unfinished"] == 0
+    });
+    assert_whole_but_for_the_last_chain(&cluster);
+    let (_, replies): (String, Vec<Value>) = cluster.connect().call(&tokens["retry"]).unwrap();
+    assert_eq!(replies.last(), Some(&Value::Okay));
+    assert_whole_but_for_the_last_chain(&cluster);
+}
+
 /// A sorted set that was once large keeps `-0`, as in Redis. 496776a was the first to record which were.
 fn assert_knows_which_sets_were_large(client: &mut Client) {
     for era in ["snapshot", "log"] {
@@ -148,21 +191,17 @@ fn old_tokens_keep_their_place_their_losses_and_their_receipts() {
     RELEASES.into_iter().for_each(use_tokens);
 }
 
-fn use_tokens(release: &str) {
+/// Tokens keep their age through an upgrade, so the wall clock is set to an hour after they were made.
+/// `None` if the test is skipped.
+fn start_an_hour_later(cluster: &Cluster) -> Option<(Running, HashMap<String, String>)> {
     let library =
         format!("/usr/lib/{}-linux-gnu/faketime/libfaketime.so.1", std::env::consts::ARCH);
     if !std::fs::exists(&library).unwrap() {
-        return skip("libfaketime is not installed");
-    }
-    let mut cluster = unpack(release);
-    // At other addresses it would be a copy of the cluster, and a copy refuses the original's tokens.
-    // The first release did not record its addresses, so its tokens are good at any.
-    if release != RELEASES[0] && cluster.ports.first != OLD_PORT {
-        cluster.ports = Ports::reserve_among(|| OLD_PORT);
+        skip("libfaketime is not installed");
+        return None;
     }
     let tokens = std::fs::read(cluster.scratch().join("tokens.json")).unwrap();
     let tokens: HashMap<String, String> = serde_json::from_slice(&tokens).unwrap();
-    // They keep their age through the upgrade, so the wall clock is set to an hour after they were made.
     let then = tokens["made-at"].parse::<i64>().unwrap() + 3600;
     let offset = then - UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
     let mut up = cluster.command(&format!("up --port {} {OLD_FLAGS}", cluster.ports.first));
@@ -170,6 +209,23 @@ fn use_tokens(release: &str) {
     up.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("NO_FAKE_STAT", "1");
     let mut running = Running::spawn(up);
     running.wait_until_ready();
+    Some((running, tokens))
+}
+
+/// At other addresses it would be a copy of the cluster, and a copy refuses the original's tokens.
+fn move_to_old_ports(cluster: &mut Cluster) {
+    if cluster.ports.first != OLD_PORT {
+        cluster.ports = Ports::reserve_among(|| OLD_PORT);
+    }
+}
+
+fn use_tokens(release: &str) {
+    let mut cluster = unpack(release);
+    // The first release did not record its addresses, so its tokens are good at any.
+    if release != RELEASES[0] {
+        move_to_old_ports(&mut cluster);
+    }
+    let Some((_running, tokens)) = start_an_hour_later(&cluster) else { return };
     let mut client = cluster.connect();
 
     let retry = format!("SESSION RETRY {} INCRBY retried 5", tokens["retried"]);

@@ -5,11 +5,13 @@
 //! worker and a restore that are given the same results take the same steps.
 
 mod course;
+mod simple;
 
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 pub use self::course::{Course, Findings};
+pub use self::simple::{NotSimple, require_simple};
 use crate::reply::{Item, Reader};
 use crate::{Command, CommandError, CrossSlot, Database, Keys, Route, slot_of};
 
@@ -17,7 +19,7 @@ use crate::{Command, CommandError, CrossSlot, Database, Keys, Route, slot_of};
 pub const PREFIX: [u8; 2] = [0, 0xC0];
 pub const MAX_COMMANDS: usize = 64;
 pub const MAX_BYTES: usize = 16 << 20;
-/// A step with a longer reply refuses its chain, so that the whole chain's reply always fits in a frame.
+/// No simple step has a longer reply, and earlier releases let no other, so a chain's reply fits in a frame.
 pub const MAX_STEP_REPLY_BYTES: usize = 1 << 20;
 /// These follow the reply in the result of a [`Role::PayBack`] and of a [`Role::Fail`].
 const PAID_BACK: Item = Item::Nil;

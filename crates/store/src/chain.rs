@@ -7,31 +7,14 @@ use tidemark_command::reply::{Item, Reader};
 use tidemark_command::{Command, CommandWriter, args, parse_int};
 use tidemark_dpr::WallTime;
 
-use crate::{Changes, Execution, Hint, Limits, Store};
-
-/// A command reads its arguments before it does much, so a trial that needs more work has passed.
-const TRIAL_WORK: usize = 50_000;
-/// How those errors start that depend on what a trial's keys hold. Any other refuses the chain.
-const DATA_ERRORS: &[&str] = &[
-    "WRONGTYPE",
-    "NOGROUP",
-    "BUSYGROUP",
-    "ERR One or more scores can't be converted",
-    "ERR no such key",
-    "ERR index out of range",
-    "ERR could not decode requested zset member",
-    "ERR The XGROUP subcommand requires the key to exist",
-    "ERR The ID specified in XADD is equal or smaller",
-    "ERR The ID specified in XSETID is smaller than the target",
-    "ERR The entries_added specified in XSETID",
-];
+use crate::{Changes, Execution, Limits, Store, Trial};
 
 /// Encodes a command on the first key of `like`.
 fn on_key_of<'a>(like: Command, name: &str, rest: &[&[u8]], out: &'a mut Vec<u8>) -> Command<'a> {
     out.clear();
     like.database().write_prefix(out);
     let mut writer = CommandWriter::new(out);
-    name.split(' ').for_each(|word| writer.push(word.as_bytes()));
+    writer.push(name.as_bytes());
     like.keys().take(1).chain(rest.iter().copied()).for_each(|arg| writer.push(arg));
     writer.finish();
     Command::parse(out).expect("it is a command with its arguments").0
@@ -41,7 +24,8 @@ fn on_key_of<'a>(like: Command, name: &str, rest: &[&[u8]], out: &'a mut Vec<u8>
 #[derive(Default)]
 pub struct StepRunner {
     commands: [Vec<u8>; 3],
-    trial: Option<Box<Trial>>,
+    /// Empty between trials.
+    trial: Option<Box<Store>>,
 }
 
 impl StepRunner {
@@ -52,7 +36,7 @@ impl StepRunner {
         step: Step,
         (store, changes): (&mut Store, &mut Changes),
         (now, limits): (WallTime, Limits),
-        mut accepts: impl FnMut(crate::Trial) -> bool,
+        mut accepts: impl FnMut(Trial) -> bool,
         out: &mut Vec<u8>,
     ) -> Execution {
         let limits = Limits { reply_bytes: MAX_STEP_REPLY_BYTES, keeps_holds: false, ..limits };
@@ -107,8 +91,8 @@ impl StepRunner {
         execution
     }
 
-    /// Fails with the command's own error if an argument is wrong whatever the data. Otherwise it
-    /// gives the work that the check took.
+    /// Fails with a simple step's own error if an argument is wrong. Otherwise it gives the work that
+    /// the check took.
     pub fn check_arguments(&mut self, command: Command, now: WallTime) -> Result<usize, String> {
         // Most of a trade needs no trial.
         let mut amount = command.args();
@@ -117,82 +101,22 @@ impl StepRunner {
             "debit" | "hdebit" => args::debit_amount(&mut amount),
             "incrby" | "hincrby" => amount.int(),
             "zincrby" if command.args().nth(1).and_then(parse_int).is_some() => Ok(0),
-            _ => return self.trial.get_or_insert_with(Trial::new).check(command, now),
+            _ => return self.try_on_no_data(command, now),
         };
         checked.map(|_| 0).map_err(String::from)
     }
-}
 
-struct Trial {
-    /// Empty between trials.
-    store: Store,
-    sample: Vec<u8>,
-    replies: Vec<u8>,
-    work: usize,
-}
-
-impl Trial {
-    fn new() -> Box<Trial> {
-        Box::new(Trial { store: Store::new(0), sample: Vec::new(), replies: Vec::new(), work: 0 })
-    }
-
-    fn check(&mut self, command: Command, now: WallTime) -> Result<usize, String> {
-        self.work = 0;
-        if !self.run(None, command, now)? && command.keys().next().is_some() {
-            let mut sample = std::mem::take(&mut self.sample);
-            // Some commands read their arguments only once they have found their key, of their
-            // type, and in it the member or the group that they name.
-            let key_place = usize::from(command.spec().name == "xgroup");
-            let named = command.args().nth(key_place + 1).unwrap_or_default();
-            let samples: [(&str, &[&[u8]]); 7] = [
-                ("set", &[b"0"]),
-                ("hset", &[b"0", b"0"]),
-                ("rpush", &[b"0"]),
-                ("sadd", &[b"0"]),
-                ("zadd", &[b"0", named]),
-                ("xadd", &[b"0-1", b"0", b"0"]),
-                ("xgroup create", &[named, b"0", b"mkstream"]),
-            ];
-            for (name, rest) in samples {
-                if self.run(Some(on_key_of(command, name, rest, &mut sample)), command, now)? {
-                    break;
-                }
-            }
-            self.sample = sample;
-        }
-        Ok(self.work)
-    }
-
-    /// Returns whether the command got as far as writing, by when it has read all its arguments.
-    fn run(
-        &mut self,
-        sample: Option<Command>,
-        command: Command,
-        now: WallTime,
-    ) -> Result<bool, String> {
-        let mut changes = Changes::default();
-        let limits = Limits { work: TRIAL_WORK + 100 * command.as_bytes().len(), ..Limits::NONE };
-        sample.inspect(|&it| self.store.execute(it, now, &mut changes, &mut self.replies));
-        let effects = changes.effects();
-        self.replies.clear();
-        let commands = (command, []);
-        let Execution { work, refusal, .. } = self.store.execute_within(
-            commands,
-            &Hint::NONE,
-            now,
-            &mut changes,
-            &mut self.replies,
-            limits,
-        );
-        let has_written = refusal.is_some() || changes.effects() > effects;
-        self.store.undo(changes.seal().1);
-        while self.store.take_garbage().is_some() {}
-        self.work += work;
-        match Reader::new(&self.replies).next() {
-            Ok(Item::Error(it)) if !DATA_ERRORS.iter().any(|data| it.starts_with(data)) => {
-                Err(it.into())
-            }
-            _ => Ok(has_written),
+    /// No simple step fails on a key that is absent, so any error is its arguments'.
+    fn try_on_no_data(&mut self, command: Command, now: WallTime) -> Result<usize, String> {
+        let store = self.trial.get_or_insert_with(|| Box::new(Store::new(0)));
+        let (changes, reply) = (&mut Changes::default(), &mut self.commands[0]);
+        reply.clear();
+        let (execution, _) =
+            store.execute_and_revert((command, []), now, changes, reply, Limits::NONE);
+        while store.take_garbage().is_some() {}
+        match Reader::new(reply).next() {
+            Ok(Item::Error(error)) => Err(error.into()),
+            _ => Ok(execution.work),
         }
     }
 }
@@ -237,45 +161,27 @@ mod tests {
             "HDEBIT inv sword x",
             "DECRBY gold -9223372036854775808",
             "SET k v EX 0",
-            "SET k v BOGUS",
+            "SET k v EX 5 KEEPTTL",
+            "XADD k * f v g",
             "HSET k f v g",
             "ZADD k high ann",
             "ZINCRBY k nan ann",
             "EXPIRE k soon",
-            "LSET k first v",
-            "LPOP k -1",
-            "GETEX k EX x",
-            "INCRBYFLOAT k x",
-            "LTRIM k a b",
-            "LINSERT k NEAR a b",
-            "LREM k x v",
-            "SORT k STORE other",
-            "GEORADIUS k 0 0 1 km STORE other",
-            "XGROUP SETID k g not-an-id",
         ];
         wrong.iter().for_each(|line| assert!(check(line).is_err(), "{line}"));
         let sound = [
             "INCRBY gold 9223372036854775807",
             "DEBIT gold 5",
-            "RENAME {a}1 {a}2",
-            "LSET k 7 v",
             "SREM k a",
             "DEL k",
-            "SETRANGE k 50000000 x",
             "EXPIRE k 5",
-            "SET k v XX",
-            "SETNX k v",
-            "HINCRBYFLOAT k 0 1.5",
-            "ZADD k XX 1 ann",
-            "LPOP k",
-            "SMOVE {a}1 {a}2 m",
+            "SET k v EX 5",
+            "ZADD k 1 ann",
+            "XADD k * f v",
             "INCR k",
-            "SORT {a}1 STORE {a}2",
-            "XGROUP SETID k g 0",
-            "XGROUP CREATE k g 0",
         ];
         sound.iter().for_each(|line| assert!(check(line).is_ok(), "{line}"));
-        assert!(runner.trial.unwrap().store.is_empty());
+        assert!(runner.trial.unwrap().is_empty());
     }
 
     #[test]

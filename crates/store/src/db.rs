@@ -170,7 +170,7 @@ impl<'s> Db<'s> {
     /// its fields for theirs, since a hash that is emptied goes with no event.
     fn expire_key(&mut self, key: Key) -> bool {
         let is_due = self.deadline(key).is_some_and(|deadline| deadline <= self.now_ms);
-        if is_due && self.may_expire(key) {
+        if is_due {
             // The key goes even if that is too much work. The next charge then fails too.
             _ = self.write(key, Effect::Delete);
             self.note_expiry(key.name, self.are_expiries_published());
@@ -180,12 +180,6 @@ impl<'s> Db<'s> {
 
     /// Gives the event of every key, since all have expired and are about to be deleted at once.
     pub fn note_expiry_of_all(&mut self) -> Result<(), Refusal> {
-        if self.keyspace.observers.holds.stops_clocks() {
-            self.table().iter().try_for_each(|entry| {
-                self.may_expire(self.hash(entry.key()));
-                self.charge(cost::LOOKUP)
-            })?;
-        }
         if !self.are_expiries_published() {
             self.changes.note_unpublished_expiry();
             return Ok(());
@@ -236,15 +230,11 @@ impl<'s> Db<'s> {
     /// A numbered database that has an alarm to ring.
     pub fn due_database(&self) -> Option<Database> {
         let mut others = self.keyspace.databases().skip(1);
-        others.find(|(_, table, timers)| self.must_ring(table, timers)).map(|it| it.0)
+        others.find(|(.., timers)| self.must_ring(timers)).map(|it| it.0)
     }
 
-    pub fn has_alarm_to_ring(&self) -> bool {
-        self.must_ring(self.table(), self.keyspace.timers())
-    }
-
-    fn must_ring(&self, table: &Table<Entry>, timers: &Timers) -> bool {
-        self.keyspace.first_free_alarm(table, timers).is_some_and(|at| at <= self.now_ms)
+    fn must_ring(&self, timers: &Timers) -> bool {
+        timers.first().is_some_and(|(alarm, _)| alarm <= self.now_ms)
     }
 
     /// The observers, and what they call this key. It is deleted first if it has expired.
@@ -470,14 +460,14 @@ impl<'s> Db<'s> {
 
     #[inline(always)]
     pub fn alarm_is_due(&self) -> bool {
-        self.keyspace.timers().first().is_some_and(|(alarm, _)| alarm <= self.now_ms)
+        self.must_ring(self.keyspace.timers())
     }
 
     /// Deals with up to `most` alarms that are due: deletes the key, or sets the alarm again.
     /// Then it removes as many fields. It stops early at the limit on work.
     pub fn ring_alarms(&mut self, most: usize) {
         let due = self.keyspace.timers().iter().take_while(|&(alarm, _)| alarm <= self.now_ms);
-        let due: Vec<_> = self.keyspace.free_alarms(self.table(), due).take(most).collect();
+        let due: Vec<_> = due.take(most).collect();
         due.iter().for_each(|&(_, hash)| self.table().prefetch_bucket(hash));
         due.iter().for_each(|&(_, hash)| self.table().prefetch_item(hash));
         let (mut name, are_published) = (Vec::new(), self.are_expiries_published());

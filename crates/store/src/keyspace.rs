@@ -8,7 +8,6 @@
 //! Effects and reads go to the *selected* database, which is database 0 between two requests. The
 //! shard's numbered databases are set aside meanwhile, so they cost the others' commands nothing.
 
-mod alarms;
 mod parts;
 
 use std::mem::swap;

@@ -127,8 +127,6 @@ pub struct Limits {
     pub allows_growth: bool,
     /// Whether it is the disks that have no room for one.
     pub is_disk_full: bool,
-    /// How long the reply of an `SPOP` may be, whichever members it draws.
-    pub drawn_bytes: usize,
 }
 
 impl Limits {
@@ -142,7 +140,6 @@ impl Limits {
         keeps_holds: false,
         allows_growth: true,
         is_disk_full: false,
-        drawn_bytes: usize::MAX,
     };
 }
 

@@ -7,14 +7,12 @@ use tidemark_command::chain::MAX_STEP_REPLY_BYTES;
 use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::WallTime;
 
-use crate::holds::{Hold, is_counter, is_trim};
-use crate::{Changes, Limits, MAX_WORK, Refusal, Store};
+use crate::holds::{Hold, is_counter};
+use crate::{Changes, Limits, Refusal, Store};
 
-const DEPENDS_ON_A_DRAW: &str = "ERR a chain cannot use a set in this way after an SPOP from it";
-const READS_UNNAMED_KEYS: &str = "ERR a chain's SORT cannot read keys by a pattern";
-const LONG_CHANNEL: &str = "ERR a chain cannot publish to a channel whose name is over 1 KiB";
-/// Up to this, no patterns that are subscribed to after the check can make a `PUBLISH` too much work.
-const MAX_CHANNEL_BYTES: usize = 1 << 10;
+/// From zero, such amounts could overflow a counter whose key had expired.
+const AMOUNTS_TOO_LARGE: &str =
+    "ERR a chain's amounts on one counter must add up to less than 2^63, whatever their signs";
 const LAST_STREAM_MILLISECOND: &[u8] = b"18446744073709551615-";
 
 #[derive(Debug, PartialEq, Eq)]
@@ -42,31 +40,20 @@ impl Rehearsal {
         now: WallTime,
         limits: Limits,
     ) -> Rehearsal {
-        let mut rehearsal = Rehearsal::default();
-        let by_draw = first_to_depend_on_a_draw(steps).zip(Some(DEPENDS_ON_A_DRAW));
-        let by_pattern = steps.iter().position(reads_unnamed_keys).zip(Some(READS_UNNAMED_KEYS));
-        let by_channel = steps.iter().position(has_long_channel).zip(Some(LONG_CHANNEL));
-        if let Some((place, error)) = by_draw.or(by_pattern).or(by_channel) {
-            rehearsal.failure = Some((place, StepFailure::Error(error.into())));
-            return rehearsal;
-        }
-        // A later draw may get what an earlier one got in the check, so they share the limit.
-        let drawn_bytes = MAX_STEP_REPLY_BYTES / most_draws_from_one_set(steps).max(1);
-        let limits = Limits { drawn_bytes, ..limits };
+        // This is not taken back. An error may show that a key has gone, and a step may rely on it,
+        // though that runs by a slower clock after a failover.
+        let work = store.expire_keys_of(steps, now, changes, limits.work);
+        let mut rehearsal = Rehearsal { work, ..Rehearsal::default() };
         let near_limit = rehearsal.run(steps, (store, changes), now, limits);
         if !matches!(rehearsal.failure, Some((_, StepFailure::Limit(_)))) {
-            let is_delicate =
-                |at: usize, step| near_limit >> at & 1 == 1 || trims_huge_key(step, store);
-            let steps = steps.iter().enumerate().map(|(at, &it)| (it, is_delicate(at, it)));
-            let all = debits.iter().map(|&debit| (debit, false)).chain(steps);
-            rehearsal.hold = Hold::new(now, all);
+            let marked = steps.iter().enumerate().map(|(at, &it)| (it, near_limit >> at & 1 == 1));
+            rehearsal.hold = Hold::new(now, debits.iter().map(|&it| (it, false)).chain(marked));
             rehearsal.work += rehearsal.hold.cost();
-        }
-        // The error may show that a key has expired, so that must not be taken back.
-        if let Some((place, failure @ StepFailure::Error(_))) = &mut rehearsal.failure
-            && let Err(refusal) = store.expire_keys_of(steps[*place], now, changes)
-        {
-            *failure = StepFailure::Limit(refusal);
+            if let Some(place) = rehearsal.hold.first_past_any_range(steps) {
+                rehearsal
+                    .failure
+                    .get_or_insert((place, StepFailure::Error(AMOUNTS_TOO_LARGE.into())));
+            }
         }
         rehearsal
     }
@@ -106,48 +93,4 @@ impl Rehearsal {
         }
         near_limit
     }
-}
-
-/// A step draws other members than its check did, so only commands that succeed on any set may follow.
-fn first_to_depend_on_a_draw(steps: &[Command]) -> Option<usize> {
-    // A draw may empty a set, and so decide whether a conditional expiry later deletes it.
-    let (mut drawn, mut maybe_deleted) = (Vec::new(), Vec::new());
-    steps.iter().position(|step| match step.spec().name {
-        "spop" => {
-            drawn.extend(step.keys());
-            step.keys().any(|key| maybe_deleted.contains(&key))
-        }
-        "sadd" | "srem" | "del" | "unlink" | "persist" => false,
-        "expire" | "pexpire" | "expireat" | "pexpireat" => {
-            let has_condition = step.args().len() > 2;
-            maybe_deleted.extend(step.keys().filter(|key| has_condition && drawn.contains(key)));
-            false
-        }
-        _ => !drawn.is_empty() && step.keys().any(|key| drawn.contains(&key)),
-    })
-}
-
-fn most_draws_from_one_set(steps: &[Command]) -> usize {
-    let sets = || steps.iter().filter(|it| it.spec().name == "spop").flat_map(|it| it.keys());
-    sets().map(|set| sets().filter(|&it| it == set).count()).max().unwrap_or(0)
-}
-
-/// A few additions by others could push all of such a key's bytes into the trim.
-fn trims_huge_key(step: Command, store: &Store) -> bool {
-    store.memory_bytes() > MAX_WORK
-        && is_trim(step)
-        && store.memory_bytes_of(step.database(), step.args().bytes()) > MAX_WORK
-}
-
-fn has_long_channel(step: &Command) -> bool {
-    step.spec().name == "publish" && step.args().bytes().len() > MAX_CHANNEL_BYTES
-}
-
-/// No hold can cover the keys that a pattern of `SORT` leads to.
-fn reads_unnamed_keys(step: &Command) -> bool {
-    let is_pattern = |(option, value): (&[u8], &[u8])| {
-        (option.eq_ignore_ascii_case(b"by") || option.eq_ignore_ascii_case(b"get"))
-            && value.contains(&b'*')
-    };
-    step.spec().name == "sort" && step.args().skip(1).zip(step.args().skip(2)).any(is_pattern)
 }

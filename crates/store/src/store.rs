@@ -15,8 +15,9 @@ use crate::db::Db;
 use crate::dice::{Dice, UndoneDraws};
 use crate::effect::{Corrupt, Effect, Reader};
 use crate::hint::{Hint, MAX_BATCH, Reach, prefetch_batch};
-use crate::holds::{Hold, Holds};
+use crate::holds::Holds;
 use crate::keyspace::Keyspace;
+use crate::limits::cost;
 use crate::limits::{Execution, Limits, MAX_WORK, Refusal, Trial};
 use crate::observers::{KeyId, Takers};
 use crate::replay::Replay;
@@ -212,33 +213,33 @@ impl Store {
         (execution, grown_bytes)
     }
 
-    /// Deletes those of a command's keys that have expired, unless a chain holds one.
+    /// Deletes those of these commands' keys that have expired, and returns the work.
     pub(crate) fn expire_keys_of(
         &mut self,
-        command: Command,
+        commands: &[Command],
         now: WallTime,
         changes: &mut Changes,
-    ) -> Result<(), Refusal> {
-        let Store { keyspace, dice, interpreter, .. } = self;
-        let limits = Limits { keeps_holds: true, ..Limits::NONE };
+        most_work: usize,
+    ) -> usize {
+        let (Store { keyspace, dice, interpreter, .. }, Some(first)) = (self, commands.first())
+        else {
+            return 0;
+        };
+        let limits = Limits { work: most_work, ..Limits::NONE };
         let mut db = Db::new(keyspace, changes, dice, interpreter, &Hint::NONE, now, limits);
-        db.in_database(command.database(), |db| command.keys().for_each(|it| _ = db.key(it)));
-        db.charge(0)
-    }
-
-    /// The time as of which these steps of a chain run: that of their check, if it stopped a key's clock.
-    pub fn time_of_steps(&self, hold: Option<&Hold>, steps: &[Command], now: WallTime) -> WallTime {
-        let keys = steps.iter().flat_map(|step| step.keys().chain(step.destination()));
-        keys.filter_map(|key| hold?.stopped_at(key)).fold(now, Ord::min)
+        db.in_database(first.database(), |db| {
+            for key in commands.iter().flat_map(|it| it.keys()) {
+                if !db.alarm_is_due() || db.charge(cost::LOOKUP).is_err() {
+                    break;
+                }
+                db.key(key);
+            }
+        });
+        db.work()
     }
 
     pub fn functions(&self) -> Catalog<'_> {
         crate::commands::catalog_in(&self.keyspace)
-    }
-
-    pub(crate) fn memory_bytes_of(&self, database: Database, name: &[u8]) -> usize {
-        let found = self.keyspace.databases().find(|&(it, ..)| it == database);
-        found.and_then(|(_, table, _)| table.get(table.key(name))).map_or(0, |it| it.memory_bytes())
     }
 
     pub fn holds(&mut self) -> &mut Holds {
@@ -371,6 +372,9 @@ impl Store {
     /// are due.
     pub fn expire(&mut self, now: WallTime, changes: &mut Changes, max_keys: usize) -> bool {
         self.keyspace.observers.watches.drop_old(now.0.try_into().unwrap_or(i64::MAX));
+        if self.holds().are_exclusive() {
+            return false;
+        }
         let limits = Limits { work: EXPIRY_STEP_WORK, ..Limits::NONE };
         let mut db = Db::new(
             &mut self.keyspace,
@@ -386,21 +390,21 @@ impl Store {
             let batch = left.min(BATCH);
             match db.due_database() {
                 Some(database) => db.in_database(database, |db| db.ring_alarms(batch)),
-                None if db.has_alarm_to_ring() => db.ring_alarms(batch),
+                None if db.alarm_is_due() => db.ring_alarms(batch),
                 None => return false,
             }
             left -= batch;
         }
-        db.has_alarm_to_ring() || db.due_database().is_some()
+        db.alarm_is_due() || db.due_database().is_some()
     }
 
     /// When [`expire`](Self::expire) next has work. No key expires earlier; but if a deadline was
     /// extended, the work may be only to notice that.
     #[inline]
     pub fn next_expiry(&self) -> Option<WallTime> {
-        let alarms =
-            self.keyspace.databases().filter_map(|it| self.keyspace.first_free_alarm(it.1, it.2));
-        alarms.min().map(|alarm| WallTime(alarm.max(0) as u64))
+        let alarms = self.keyspace.databases().filter_map(|(.., timers)| Some(timers.first()?.0));
+        let first = alarms.min().filter(|_| !self.keyspace.observers.holds.are_exclusive());
+        first.map(|alarm| WallTime(alarm.max(0) as u64))
     }
 
     /// Names a key for [`set_awaited`](Self::set_awaited).

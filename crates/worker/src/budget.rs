@@ -182,6 +182,11 @@ impl Budget {
         self.short_work < SHORT_WORK_PER_TURN
     }
 
+    #[cfg(test)]
+    pub fn work_in_turn(&self) -> usize {
+        self.long_work + self.short_work
+    }
+
     /// Whether commands that may grow the data are refused outright.
     #[inline]
     pub fn is_out_of_memory(&self) -> bool {

@@ -27,6 +27,7 @@ mod long_turns;
 mod memory;
 mod mirrors;
 mod scripts;
+mod simple_steps;
 #[expect(clippy::disallowed_types, reason = "a tail outlives its process in a real file")]
 mod tails;
 mod uplink;

@@ -18,15 +18,15 @@ from rig.slots import tags
 
 start(Cluster("a", "--shards", 4, "--workers", 3, "--lease-ms", 30000, "--op-timeout-ms", 25000))
 *players, post = tags(4)
-purses, mail, floats = [tag + "gold" for tag in players], post + "mail", [tag + "float" for tag in players]
-Client(DURABLE).many([("SET", purse, 100) for purse in purses])
+purses, mail, huge = [tag + "gold" for tag in players], post + "mail", [tag + "huge" for tag in players]
+Client(DURABLE).many([("SET", purse, 100) for purse in purses] + [("SET", key, 2**62) for key in huge])  # A step needs such a counter to itself.
 outcomes: list[str] = []
 end = time.time() + 6
 
 
 def trade(client: Client) -> str:
     first, second, payee = random.sample(purses, 3)
-    extras = [("INCRBYFLOAT", key, 0.5) for key in random.sample(floats, random.choice([0, 0, 2]))]
+    extras = [("INCR", key) for key in random.sample(huge, random.choice([0, 0, 2]))]
     reply = client.chain(("DEBIT", first, 1), ("DEBIT", second, 2), ("INCRBY", payee, 3), *extras, ("RPUSH", mail, "paid"))
     if isinstance(reply, list):
         return "in part" if any(isinstance(it, Err) for it in reply) else "whole"

@@ -1,7 +1,7 @@
-"""Promise: a chain is whole or absent, "also at the memory limit" (P73). docs/clients.md excuses a step that copies or pads.
+"""Promise: a chain is whole or absent, "also at the memory limit" (P73).
 
-Trigger: no fault, and one client. A worker of 32 MiB has about 1 MB left. Each chain takes 30 gold, and then copies a template of 5 MB,
-or pads a string with SETRANGE. In the control the worker is not filled.
+Trigger: no fault. A worker of 32 MiB has about 4 MB left. Five chains at once each take 30 gold, and then store 3 MB there.
+In the control the worker is not filled.
 """
 
 import time
@@ -37,11 +37,6 @@ def buy(name, step):
         broken.append(f"{paid} paid for {items} by {name}")
 
 
-client("SET", there + "template", "x" * 5_000_000)
-fill(5)
-buy("COPY", lambda key: ("COPY", there + "template", key))
-client("FLUSHALL")
-time.sleep(1)
 fill(22)
-buy("SETRANGE", lambda key: ("SETRANGE", key, 3 << 20, "x"))
+buy("SET", lambda key: ("SET", key, "x" * (3 << 20)))
 finish(bool(broken), "; ".join(broken) or "every chain was whole or absent")

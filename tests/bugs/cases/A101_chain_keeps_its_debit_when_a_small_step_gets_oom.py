@@ -1,9 +1,8 @@
 """Promise: a chain is whole or absent, "also at the memory limit" (P73). "A chain gets `OOM` at its start if any of its workers lacks room,
-and otherwise runs even if they fill meanwhile" (docs/clients.md, Chains). Only steps that copy stored data or pad with over 1 MiB are
-excepted.
+and otherwise runs even if they fill meanwhile" (docs/clients.md, Chains).
 
 Trigger: no fault, and one client. A worker is within 1 MiB of its limit, and holds a string of just under 16 MiB. A chain debits 30
-gold, and then appends 30 KB to that string, or only gives it a deadline. The chain is let in, its debit is committed, its second step
+gold, and then gives that string a deadline. The chain is let in, its debit is committed, its second step
 gets `OOM`, and nothing is paid back. That happens every time that it is tried. In the control the string is 1 MiB shorter.
 """
 
@@ -17,7 +16,7 @@ from rig.slots import tags
 start(Cluster("a", "--shards", 2, "--workers", 2, "--max-memory", "128MiB"))
 here, there = tags(2)
 client, gold, log, broken = Client(DURABLE), here + "gold", there + "k", []
-for step, short_by in [(("APPEND", log, "m" * 30000), 300), (("EXPIRE", log, 1000), 24)]:
+for step, short_by in [(("EXPIRE", log, 1000), 24)]:
     client("FLUSHALL")
     time.sleep(0.5)
     if client("MSET", gold, 1000, log, "x" * (((15 if CONTROL else 16) << 20) - short_by)) != "OK":

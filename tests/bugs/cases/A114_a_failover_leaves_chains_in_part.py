@@ -2,7 +2,8 @@
 
 Promise: a chain is whole or absent (P73), and "a write that could make one of its steps or pay-backs fail waits for it".
 
-Trigger: buyers race for items with `DEBIT buyer; INCRBY seller; RENAME offer owned`, while workers are killed in turn. No key ever has the wrong type.
+Trigger: buyers send `DEBIT buyer; INCRBY seller; RPUSH parcels sword`, while workers are killed in turn. Rivals keep making those lists
+into strings, and deleting them.
 
 With --control nothing is killed. With `--variant drain` the nodes are drained instead, which must hold.
 """
@@ -20,7 +21,7 @@ from rig.cluster import start_fleet
 from rig.slots import tags
 
 fleet = start_fleet(4, 8, {"lease_ms": 3000})
-places, numbers, replies, stopped = tags(8), itertools.count(), [], []
+places, replies, stopped = tags(8), [], []
 fleet.client().many([("SET", tag + "gold", 10**9) for tag in places])
 worldline = fleet.status()["worldline"]
 
@@ -29,21 +30,24 @@ def buy() -> None:
     client = Client(DURABLE, address(0))
     while not stopped:
         buyer, seller, market = random.sample(places, 3)
-        take = ("RENAME", market + "offer", f"{market}owned{next(numbers)}")
+        take = ("RPUSH", market + "parcels", "sword")
         replies.append(client.chain(("DEBIT", buyer + "gold", 30), ("INCRBY", seller + "gold", 30), take))
 
 
-def offer() -> None:
+def spoil() -> None:
     client = Client(FAST, address(0))
     while not stopped:
-        client("SET", random.choice(places) + "offer", "sword")
+        parcels = random.choice(places) + "parcels"
+        client("SET", parcels, "junk")
+        time.sleep(0.005)
+        client("DEL", parcels)
 
 
 def in_part() -> list[object]:
     return [it for it in replies if isinstance(it, list) and any(map(is_refused, it))]
 
 
-threads = [in_background(work) for work in [buy] * 96 + [offer]]
+threads = [in_background(work) for work in [buy] * 96 + [spoil] * 4]
 end = time.time() + (15 if CONTROL else 90)
 for node in itertools.cycle([1, 2, 3]):
     time.sleep(0.5)

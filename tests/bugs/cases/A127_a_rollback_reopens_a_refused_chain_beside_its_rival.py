@@ -2,9 +2,8 @@
 
 Promise: a chain is whole or absent (P73), and a write that waits for a chain "does so through any move, failover or rollback".
 
-Trigger: Ann's chain buys an offer with two debits. The second fails, since somebody has just spent that balance, so she is
-paid back. Bob's chain then begins to buy the same offer. A crash takes back the spending. Short pauses only order the steps.
-No key has a deadline or a wrong type.
+Trigger: Ann's chain buys a free key with two debits, to make a list of it. The second fails, since somebody has just spent that balance, so she is
+paid back. Bob's chain then begins to buy it for a set. A crash takes back the spending. Short pauses only order the steps.
 
 With --control nobody spends the balance. The pauses and the crash are the same.
 """
@@ -24,7 +23,7 @@ places, workers = tags(6), [cluster.worker_of(shard) for shard in range(6)]
 need(len(set(workers)) == 6, "two shards share a worker")
 gold, offer = [tag + "gold" for tag in places], places[MARKET] + "offer"
 admin, reader, ann, bob, spender = Client(DURABLE), Client(FAST), Client(DURABLE), Client(DURABLE), Client()
-admin.many([*(("SET", key, 100) for key in gold), ("SET", offer, "sword")])
+admin.many([("SET", key, 100) for key in gold])
 spender.many([("GET", key) for key in gold])
 spender.commit()
 
@@ -38,15 +37,15 @@ def resume(shard: int) -> None:
     time.sleep(0.15)
 
 
-def buy(client: Client, name: str, *payers: int) -> None:
+def buy(client: Client, verb: str, *payers: int) -> None:
     debits = [("DEBIT", gold[payer], 60 // len(payers)) for payer in payers]
-    client.send(("MULTI", "CHAIN"), *debits, ("INCRBY", gold[SELLER], 60), ("RENAME", offer, places[MARKET] + name), ("EXEC",))
+    client.send(("MULTI", "CHAIN"), *debits, ("INCRBY", gold[SELLER], 60), (verb, offer, "sword"), ("EXEC",))
     time.sleep(0.3)
 
 
 # Ann's checks pass, the seller's last.
 pause(SELLER)
-buy(ann, "ann", ANN, GUILD)
+buy(ann, "RPUSH", ANN, GUILD)
 # The spending follows a write that will never be committed.
 for _ in range(20):
     last = spender("INCR", gold[OTHER])
@@ -58,7 +57,7 @@ resume(SELLER)
 resume(GUILD)
 # Bob's chain gets as far as its last step.
 pause(MARKET)
-buy(bob, "bob", BOB)
+buy(bob, "SADD", BOB)
 pause(SELLER)
 resume(MARKET)
 pause(MARKET)
@@ -73,5 +72,5 @@ need(cluster.healthy(), "the cluster did not recover")
 if int(admin("GET", gold[OTHER])) == last:
     no_scene("the spending was committed before the pause")
 earned = int(admin("GET", gold[SELLER])) - 100
-swords = sum(admin("EXISTS", places[MARKET] + name) for name in ("ann", "bob"))
+swords = admin("EXISTS", offer)
 finish(earned != 60 * swords, f"the seller got {earned} gold for {swords} sword at 60")

@@ -2,7 +2,7 @@
 
 Promise: "a write that could make one of its steps or pay-backs fail waits for it" (the contract, Chains; P73).
 
-Trigger: while commits stall, a consumer pops a job of 2 MB, and the queue is renamed. A chain that pays for the next job is
+Trigger: while commits stall, a consumer pops a job, and the queue is renamed and emptied. A chain that counts in that key is
 checked, and waits for a paused worker. The consumer hangs up. The long lease and loss only keep the stall from ending the scene.
 
 With --control the queue has its last name from the start.
@@ -26,14 +26,15 @@ need(len(set(workers)) == 4, "two shards share a worker")
 gold, watcher, ann, consumer = [tag + "gold" for tag in places], Client(FAST), Client(DURABLE), Client(DURABLE)
 queue = places[MARKET] + "jobs"
 first_name = queue if CONTROL else queue + ":new"
-ann.many([*[("SET", key, 1000) for key in gold], ("RPUSH", first_name, "x" * 2_000_000, "small")])
+ann.many([*[("SET", key, 1000) for key in gold], ("RPUSH", first_name, "first", "second")])
 
 os.kill(coordinator, signal.SIGSTOP)
 consumer.send(("BLPOP", first_name, 0))
 need(until(lambda: watcher("LLEN", first_name) == 1, 5, 0.02), "the job was not popped")
 need(watcher("RENAME", first_name, queue) == "OK", "the queue was not renamed")
+need(watcher("LPOP", queue) == b"second", "the queue was not emptied")
 
-ann.many([("MULTI", "CHAIN"), ("DEBIT", gold[ANN], 1), ("DEBIT", gold[BANK], 1), ("INCR", gold[SELLER]), ("LPOP", queue)])
+ann.many([("MULTI", "CHAIN"), ("DEBIT", gold[ANN], 1), ("DEBIT", gold[BANK], 1), ("INCR", gold[SELLER]), ("INCR", queue)])
 os.kill(workers[SELLER], signal.SIGSTOP)  # So that the other checks pass first.
 ann.send(("EXEC",))
 time.sleep(0.5)
@@ -47,7 +48,7 @@ consumer.file.close()
 consumer.socket.close()
 time.sleep(0.3)
 os.kill(coordinator, signal.SIGCONT)
-is_back = until(lambda: watcher("LLEN", queue) == 2, 3)
+is_back = until(lambda: watcher("LLEN", queue) == 1, 3)
 os.kill(workers[BANK], signal.SIGCONT)
 reply = ann.read()
 finish(isinstance(reply, list) and is_refused(reply[-1]), f"the job {'came back' if is_back else 'waited'}, and Ann is told {reply}")

@@ -1,11 +1,11 @@
-"""`restore --shards` closes the whole cluster for ever, if a chain that pops, moves or renames is under way on one of those shards.
+"""`restore --shards` closes the whole cluster for ever, if a chain that needs a key to itself is under way on one of those shards.
 
 Promise: the restore "closes the whole cluster until it has committed", and the other shards keep all that they have (docs/recovery.md).
 
-Trigger: no fault. Players buy from a stock on shard 2 with chains that end in LMOVE, and an operator restores shard 2.
+Trigger: no fault. Players' chains end on counters of shard 2 that are near the end of their range, and an operator restores shard 2.
 The restore's own timeout takes a minute.
 
-With --control the chains end in RPUSH.
+With --control the counters are small.
 """
 
 import time
@@ -19,15 +19,14 @@ from rig.slots import tags
 fleet = start_fleet(3, 4, copies=2)
 buyers, seller, market, ledger = tags(4)
 stocks = [f"{market}stock{number}" for number in range(50)]
-durable(0).many([("SET", buyers + "gold", 10**9), *(("RPUSH", stock, *range(1000)) for stock in stocks)])
+durable(0).many([("SET", buyers + "gold", 10**9), *(("SET", stock, 1 if CONTROL else 2**62) for stock in stocks)])
 need(fleet.run("backup", f"{TMP}/monday")[0] == 0, "the backup failed")
 
 
 def buy(stock: str) -> None:
     client = durable(0)
-    last = ("RPUSH", stock + "sold", 1) if CONTROL else ("LMOVE", stock, stock + "sold", "LEFT", "RIGHT")
     while True:
-        client.chain(("DEBIT", buyers + "gold", 1), ("INCRBY", seller + "gold", 1), ("INCR", ledger + "sales"), last)
+        client.chain(("DEBIT", buyers + "gold", 1), ("INCRBY", seller + "gold", 1), ("INCR", ledger + "sales"), ("INCR", stock))
 
 
 for stock in stocks:

@@ -2,10 +2,10 @@
 
 Promise: such a shard is "serving only reads and deletions", and the cure is to "delete keys" (docs/monitoring.md, P57).
 
-Trigger: items are stored until the disk is outgrown, while players take from queues with chains that end in LPOP.
+Trigger: items are stored until the disk is outgrown, while players' chains add to queues, and end on counters that they need to themselves.
 The players stop, and an operator tries FLUSHALL. A chain must be under way as the room ends, so there are up to three rounds.
 
-With --control the chains end in LTRIM, which does not need its key to itself.
+With --control the counters are far from the end of their range, so they are shared.
 """
 
 import os
@@ -24,7 +24,8 @@ queues = [f"{places[1]}queue{number}" for number in range(40)]
 
 
 def buy(queue: str) -> None:
-    client, last = durable(0), ("LTRIM", queue, 0, -1) if CONTROL else ("LPOP", queue)
+    client, last = durable(0), ("INCR", queue + "sold")
+    client("SET", last[1], 1 if CONTROL else 2**62)
     while not is_full:
         client.chain(("DEBIT", places[0] + "gold", 1), *(("INCR", tag + "sales") for tag in places * 8), ("LPUSH", queue, 1), last)
 

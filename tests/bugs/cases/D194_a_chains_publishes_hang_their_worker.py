@@ -3,7 +3,7 @@
 Promise: "Nothing that a client sends costs a rollback or harms another client" (P48).
 
 Trigger: a chain pays, and publishes 58 times to a channel with the longest name that it may. Once it has begun, another client subscribes
-to the heaviest patterns that it may. Then the worker of the chain's first shard crashes. The copies of sets only give that client time.
+to the heaviest patterns that it may. Then the worker of the chain's first shard crashes. The large additions to sets only give that client time.
 
 With --control the patterns are short.
 """
@@ -21,14 +21,12 @@ home, *others, market = tags(6)
 workers, ann, watcher, rival = [cluster.worker_of(shard) for shard in range(6)], Client(DURABLE), Client(FAST), Client(FAST)
 need(len(set(workers)) == 6, "two shards share a worker")
 ann("SET", home + "gold", 1000)
-for place in others:
-    need(ann("SADD", place + "set", *range(500_000)) == 500_000, "a set was not filled")
 
-copies = [("SUNIONSTORE", place + "copy", place + "set") for place in others]
+additions = [("SADD", place + "set", *range(500_000)) for place in others]
 channels = (market.ljust(length, "a") for length in (8 << 10, 1 << 10))
 channel = next(it for it in channels if not is_refused(ann.chain(("INCR", home + "tries"), ("PUBLISH", it, "sold"))))
 messages = [("PUBLISH", channel, "sold")] * 58
-ann.many([("MULTI", "CHAIN"), ("DEBIT", home + "gold", 1), *copies, *messages, ("INCR", market + "gold")])
+ann.many([("MULTI", "CHAIN"), ("DEBIT", home + "gold", 1), *additions, *messages, ("INCR", market + "gold")])
 ann.send(("EXEC",))
 if not until(lambda: watcher("GET", home + "gold") == b"999", 20, 0.005):
     no_scene("the chain did not begin")

@@ -4,11 +4,10 @@ Promise: only a fault gives `TRYAGAIN` or `INDOUBT` (P38), and nothing that a cl
 
 Trigger: trades each add to 30 of 512 leaderboards. Another client merges those with one `ZUNIONSTORE`.
 
-With --control it merges 512 boards that the trades leave alone. With `--variant chain` the merge is a chain's step.
+With --control it merges 512 boards that the trades leave alone.
 """
 
 import random
-import sys
 import time
 
 from rig.case import CONTROL, finish_timed, in_background, no_scene, say
@@ -16,7 +15,6 @@ from rig.client import DURABLE, Client, address, is_refused
 from rig.cluster import start_fleet
 from rig.slots import tags
 
-IS_CHAIN = "--chain" in sys.argv
 fleet = start_fleet(3, 3)
 payer, payee, league = tags(3)
 boards, quiet = ([f"{league}{name}{n}" for n in range(512)] for name in ("board", "quiet"))
@@ -47,7 +45,7 @@ time.sleep(1)
 merge, replies = ("ZUNIONSTORE", league + "all", len(boards), *(quiet if CONTROL else boards)), []
 for _ in range(3):
     sent = time.time()
-    replies.append(client.chain(merge) if IS_CHAIN else client(*merge))
+    replies.append(client(*merge))
     say(f"the merge gave {replies[-1]!r} after {time.time() - sent:.2f} s")
 rate = len(trades) / (time.time() - began)
 if fleet.status()["worldline"] != worldline or any(map(is_refused, trades)):

@@ -100,10 +100,9 @@ fn bad_input_refuses_the_whole_chain_and_says_why() {
             chain(&mut raw, "DEBIT {b}gold 1; INCRBY {a}gold 28.5"),
             "-ERR value is not an integer or out of range, in command 2 ('incrby'); none of the chain ran"
         );
-        for step in
-            ["SORT x STORE other", "GEORADIUS x 0 0 1 km STORE other", "XGROUP SETID x g no-id"]
-        {
-            assert_starts(chain(&mut raw, &format!("DEBIT {{b}}gold 1; {step}")), "-E");
+        for step in ["RENAME x x", "SET x 1 NX", "XADD x MAXLEN 9 * f v"] {
+            let reply = chain(&mut raw, &format!("DEBIT {{b}}gold 1; {step}"));
+            assert_starts(reply, "-ERR a chain takes only simple steps");
         }
         assert_starts(raw.call("MULTI CHAIN; EXEC"), "+OK; -ERR a chain needs");
         raw.call("WATCH {b}gold");
@@ -168,8 +167,13 @@ fn stop_midway(cluster: &Cluster, commands: &str) -> Raw {
 fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
     let flags = three_patient_nodes();
     let (mut cluster, note) = (Cluster::up(&flags), "x".repeat(40_000));
+    // The backup has a key on which the last step fails.
+    let (mut raw, backup) = (Raw::on(&cluster, 0, Durable), cluster.scratch().join("backup"));
+    raw.call("SET {a}notes word");
+    assert!(cluster.command("backup").arg(&backup).output().unwrap().status.success());
+    raw.call("DEL {a}notes");
     let commands = format!(
-        "DEBIT {{b}}gold 30; SET {{b}}inv x; INCR {{c}}n; INCR {{a}}n; RENAME {{a}}inv {{a}}{note}"
+        "DEBIT {{b}}gold 30; SET {{b}}inv x; INCR {{c}}n; INCR {{a}}n; RPUSH {{a}}notes {{a}}{note}"
     );
     let mut raw = stop_midway(&cluster, &commands);
     std::fs::remove_dir_all(cluster.dir().join("node-2/shard-2")).unwrap();
@@ -182,9 +186,10 @@ fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
         }
         status.contains("accept lost-shards")
     });
-    assert!(cluster.command("accept lost-shards --yes").output().unwrap().status.success());
+    let restore = cluster.command("restore --shards 2 --yes").arg(&backup).output().unwrap();
+    assert!(restore.status.success(), "{}", String::from_utf8_lossy(&restore.stderr));
     let reply = raw.read();
-    assert!(reply.starts_with("[:70 +OK :") && reply.contains(" -ERR no such key"), "{reply}");
+    assert!(reply.starts_with("[:70 +OK :") && reply.contains(" -WRONGTYPE"), "{reply}");
     eventually("the log to have the chain", || {
         cluster.running().output().contains("part=6 parts=6")
     });
@@ -192,9 +197,7 @@ fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
     let part = |line| str::split_once(line, "by hand: ")?.1.rsplit_once(" shard=");
     let account: String = output.lines().filter_map(part).map(|(text, _)| text).collect();
     assert!(account.starts_with(r#"DEBIT "{b}gold" "30" ran (70)"#));
-    assert!(
-        account.contains(&format!(r#"RENAME "{{a}}inv" "{{a}}{note}" FAILED (ERR no such key"#))
-    );
+    assert!(account.contains(&format!(r#"RPUSH "{{a}}notes" "{{a}}{note}" FAILED (WRONGTYPE"#)));
 
     cluster.crash();
     cluster.start(&flags);
@@ -254,9 +257,11 @@ fn a_chain_does_not_begin_if_it_would_take_any_worker_past_its_limit() {
     let cluster = Cluster::up(&format!("{TWO_NODES} --max-memory 32MiB --op-timeout-ms 30000"));
     let mut raw = Raw::on(&cluster, 0, Durable);
     raw.call(STOCK);
+    let map = "x".repeat(1_300_000);
     for tag in ["{a}", "{b}"] {
+        assert_eq!(raw.call(&format!("SETRANGE {tag}filler 8000000 x")), ":8000001");
         // Each would fit alone.
-        let steps = (0..12).map(|n| format!("; SETRANGE {tag}map{n} 4000000 x"));
+        let steps = (0..12).map(|n| format!("; SET {tag}map{n} {map}"));
         let commands = format!("DEBIT {{b}}gold 1{}", steps.collect::<String>());
         assert_starts(chain(&mut raw, &commands), "-OOM");
         let mut token = raw.call("SESSION NEW");
@@ -264,29 +269,8 @@ fn a_chain_does_not_begin_if_it_would_take_any_worker_past_its_limit() {
         assert_starts(raw.with_token("DO", &mut token, "EXEC"), "-OOM");
         assert_eq!(raw.call(&format!("GET {{b}}gold; EXISTS {tag}map0")), "100; :0");
     }
-    assert_eq!(chain(&mut raw, "DEBIT {b}gold 1; SETRANGE {a}map 4000000 x"), "[:99 :4000001]");
-
-    // No word of a copy says how large it is.
-    let copies = (0..12).map(|n| format!("; COPY {{a}}map {{a}}copy{n}"));
-    let reply = chain(&mut raw, &format!("INCR {{b}}n{}; INCR {{a}}n", copies.collect::<String>()));
-    assert_starts(reply, "-OOM");
-    assert_eq!(raw.call("EXISTS {b}n; EXISTS {a}n {a}copy0"), ":0; :0");
-}
-
-#[test]
-fn a_reply_far_longer_than_its_chain_comes_whole_and_once() {
-    let cluster = Cluster::up(&format!("{TWO_NODES} --op-timeout-ms 30000"));
-    let job = "x".repeat(900_000);
-    for port in Port::ALL {
-        let mut raw = Raw::on(&cluster, 0, port);
-        raw.call(&format!("DEL {{a}}jobs; RPUSH {{a}}jobs {job} {job} {job} {job} last"));
-        let (mut token, both) = (raw.call("SESSION NEW"), format!("[{job} {job}]"));
-        assert!(chain(&mut raw, "LPOP {a}jobs; LPOP {a}jobs") == both);
-        let mut other = Raw::on(&cluster, 1, port);
-        queue(&mut other, "LPOP {a}jobs; LPOP {a}jobs");
-        assert!(other.with_token("DO", &mut token, "EXEC") == both);
-        assert_eq!(raw.call("LLEN {a}jobs"), ":1");
-    }
+    let one = format!("DEBIT {{b}}gold 1; SET {{a}}map {map}");
+    eventually("room for one", || chain(&mut raw, &one) == "[:99 +OK]");
 }
 
 #[test]
@@ -298,7 +282,7 @@ fn a_step_wakes_a_blocked_client_and_reaches_subscribers() {
     eventually("a waiter", || {
         Raw::on(&cluster, 1, Fast).call("INFO clients").contains("blocked_clients:1")
     });
-    let sale = "INCR {b}n; RPUSH {a}mail sold; PUBLISH {a}sales one; XADD {a}log 1-1 n 1";
+    let sale = "INCR {b}n; RPUSH {a}mail sold; PUBLISH {a}sales one; XADD {a}log * n 1";
     assert_starts(chain(&mut raw, sale), "[:1 :1 :");
     assert_eq!([waiter.read(), listener.read()], ["[{a}mail sold]", "[message {a}sales one]"]);
 }

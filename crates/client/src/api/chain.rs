@@ -25,7 +25,7 @@ impl Chain {
         Chain::default()
     }
 
-    /// Adds any write: its name, then its arguments.
+    /// Adds any simple step, as `docs/contract.md` lists them: its name, then its arguments.
     pub fn then(mut self, command: impl Args) -> Chain {
         let mut writer = CommandWriter::new(&mut self.0);
         command.for_each(&mut |arg| writer.push(arg));

@@ -134,7 +134,6 @@ fn spop(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let count = if args.len() > 1 { Err(SYNTAX) } else { args.optional_count() }?;
     let set = db.fields(key, Kind::Set)?;
     if count.is_some_and(|count| count >= set.len()) {
-        db.expect_whole_draw(set)?;
         db.charge(set.len() * cost::step(set.spread()))?;
         let done = out.item(Item::Set(set.len()));
         set.for_each(|(member, _)| _ = out.bulk(member));
@@ -142,7 +141,6 @@ fn spop(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         return Ok(done);
     }
     db.expect_work(count.unwrap_or(1) * cost::WRITE)?;
-    db.expect_draw(set, count.unwrap_or(1))?;
     let picks = pick::fields_to_remove(db, set, count.unwrap_or(1))?;
     // Drawing them has paid for the visits.
     db.charge(picks.iter().map(|(member, _)| member.len()).sum())?;

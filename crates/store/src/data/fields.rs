@@ -13,20 +13,13 @@ pub type Field<'a> = (&'a [u8], Scalar<'a>);
 pub struct FieldTable {
     table: Table<Entry>,
     entry_bytes: usize,
-    /// The length of the longest name that it has had.
-    longest_name: usize,
     /// Only while a field has a deadline. Each alarm is at its deadline.
     timers: Option<Box<Timers>>,
 }
 
 impl FieldTable {
     pub fn new(seed: u64, region: &Region) -> Self {
-        FieldTable {
-            table: Table::new(seed, region),
-            entry_bytes: 0,
-            longest_name: 0,
-            timers: None,
-        }
+        FieldTable { table: Table::new(seed, region), entry_bytes: 0, timers: None }
     }
 
     pub fn len(&self) -> usize {
@@ -115,7 +108,6 @@ impl FieldTable {
                 place
             }
             (None, Some(value)) => {
-                self.longest_name = self.longest_name.max(name.len());
                 self.table.insert(key.hash, Entry::holding(key.tag(), name, None, value))
             }
             (Some(place), None) => return drop(self.table.remove(place)),
@@ -157,22 +149,6 @@ impl<'a> Fields<'a> {
             Fields::Small(packed) => packed.len(),
             Fields::Large(fields) => fields.len(),
         }
-    }
-
-    /// Whether some `count` of its names come to more than `bytes`.
-    pub fn has_names_over<E>(
-        self,
-        (count, bytes): (usize, usize),
-        pay_for_scan: impl FnOnce() -> Result<(), E>,
-    ) -> Result<bool, E> {
-        if matches!(self, Fields::Large(it) if it.longest_name.saturating_mul(count) <= bytes) {
-            return Ok(false);
-        }
-        pay_for_scan()?;
-        let mut lengths = Vec::with_capacity(self.len());
-        self.for_each(|(name, _)| lengths.push(name.len()));
-        lengths.sort_unstable();
-        Ok(lengths.iter().rev().take(count).sum::<usize>() > bytes)
     }
 
     /// See [`Table::spread`].

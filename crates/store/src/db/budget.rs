@@ -5,11 +5,10 @@
 
 use tidemark_command::Command;
 use tidemark_command::args::{Decimal, float_work, parse_float};
-use tidemark_command::chain::MAX_STEP_REPLY_BYTES;
 use tidemark_dpr::{WallTime, long_turn};
 
 use super::Db;
-use crate::data::{Fields, Key};
+use crate::data::Key;
 use crate::limits::{CLEAN_UP_WORK, MAX_WORK, Refusal, cost};
 
 /// The limits are looked at after this much work, which also takes about as many bytes at most.
@@ -70,28 +69,6 @@ impl Db<'_> {
         if is_too_much { Err(self.refuse(Refusal::Work)) } else { Ok(()) }
     }
 
-    /// Fails if some draw of `count` members would make too long a reply.
-    pub fn expect_draw(&self, set: Fields, count: usize) -> Result<(), Refusal> {
-        /// The most that a reply adds for its head, and for each member.
-        const HEAD_BYTES: usize = 4;
-        if self.limits.drawn_bytes == usize::MAX {
-            return Ok(());
-        }
-        let room = self.limits.drawn_bytes.saturating_sub((count + 1) * HEAD_BYTES);
-        let pay = || self.charge(set.len() * (cost::step(set.spread()) + cost::SORT));
-        if set.has_names_over((count, room), pay)? {
-            Err(self.refuse(Refusal::Reply))
-        } else {
-            Ok(())
-        }
-    }
-
-    /// The same for all the members. That reply is measured exactly, unless draws share the limit.
-    pub fn expect_whole_draw(&self, set: Fields) -> Result<(), Refusal> {
-        let is_shared = self.limits.drawn_bytes < MAX_STEP_REPLY_BYTES;
-        if is_shared { self.expect_draw(set, set.len()) } else { Ok(()) }
-    }
-
     /// Whether to remove so many elements one by one, and not log `kept_bytes` to [rebuild](Self::rebuild)
     /// their list. That is more work, so it is only for disks that are short of room, and only if a
     /// request may do that much.
@@ -119,14 +96,12 @@ impl Db<'_> {
     /// Refuses the request if this command must wait for a chain.
     #[inline(always)]
     pub fn respect_holds(&mut self, command: Command) {
-        if !self.keyspace.observers.holds.is_empty()
+        let (holds, now) = (&mut self.keyspace.observers.holds, WallTime(self.now_ms as u64));
+        if !holds.is_empty()
             && self.limits.keeps_holds
-            && command.is_write()
+            && (holds.are_exclusive() || command.is_write() && !holds.admits(command, now))
         {
-            let now = WallTime(self.now_ms as u64);
-            if !self.keyspace.observers.holds.admits(command, now) {
-                self.refuse(Refusal::Held);
-            }
+            self.refuse(Refusal::Held);
         }
     }
 
@@ -136,18 +111,6 @@ impl Db<'_> {
         let is_free =
             holds.is_empty() || !self.limits.keeps_holds || holds.admits_change_of(name, now);
         if is_free { Ok(()) } else { Err(self.refuse(Refusal::Held)) }
-    }
-
-    /// Whether what is due in a key may go. If a chain has stopped its clock, the request must wait instead.
-    /// To another chain, which could then wait for ever, the key is still there.
-    pub(super) fn may_expire(&self, key: Key) -> bool {
-        let holds = &self.keyspace.observers.holds;
-        let is_stopped = holds.stops_clocks()
-            && holds.stopped_at(key.name).is_some_and(|at| at.0 < self.now_ms as u64);
-        if is_stopped && self.limits.keeps_holds {
-            self.refuse(Refusal::Held);
-        }
-        !is_stopped
     }
 
     /// Pays for zeros that a string is about to be padded with. They take no room in the log, and

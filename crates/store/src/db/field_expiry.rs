@@ -86,7 +86,7 @@ impl Db<'_> {
 
     /// Removes up to `most` expired fields, from whichever hashes have them.
     pub(super) fn ring_field_alarms(&mut self, mut most: usize) {
-        while let Some((alarm, hash)) = self.first_free_hash()
+        while let Some((alarm, hash)) = { self.keyspace.timers().hashes().next() }
             && alarm <= self.now_ms
             && most > 0
         {
@@ -101,12 +101,8 @@ impl Db<'_> {
         }
     }
 
-    fn first_free_hash(&self) -> Option<(i64, u64)> {
-        self.keyspace.free_alarms(self.table(), self.keyspace.timers().hashes()).next()
-    }
-
     fn remove_fields(&mut self, key: Key, names: &[impl AsRef<[u8]>]) -> Result<(), Refusal> {
-        if self.expire_key(key) || !(names.is_empty() || self.may_expire(key)) {
+        if self.expire_key(key) {
             return Ok(());
         }
         let removed = names.iter().try_for_each(|name| self.remove_field(key, name.as_ref()));

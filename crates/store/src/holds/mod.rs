@@ -6,8 +6,10 @@
 //! Overlapping holds could make it wait for ever. So whoever is turned away is noted as *next* at that
 //! key, and younger chains then keep out of its way. A write is next at all its keys, until it has run.
 //!
-//! Expiry waits too. The clock of a key that must stay unchanged is *stopped* at the check, and the steps
-//! on that key run as of then. Once it is due, any other command that meets it waits for the chain.
+//! A removal fails no simple step, so expiry and flushes never wait.
+//!
+//! An earlier release may have left a chain part way that has other steps. Its hold is *exclusive*: the
+//! shard runs no request and expires nothing until it ends, and those steps run as of their check.
 //!
 //! The worker logs each hold, but not who is next. While nothing is held, a command pays two comparisons.
 
@@ -16,18 +18,23 @@ mod access;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use smallvec::SmallVec;
+use tidemark_command::chain::require_simple;
 use tidemark_command::{Command, varint};
 use tidemark_dpr::{ChainNumber, ShardId, WallTime};
 
+pub(crate) use self::access::is_counter;
 use self::access::{
-    Access, BOUNDED, COUNTER, COUNTER_RANGE, EVERY_KEY, HASH, PROPERTIES, Properties, UNCHANGED,
+    Access, COUNTER, COUNTER_RANGE, EVERY_KEY, FORMERLY_BOUNDED, HASH, PROPERTIES, Properties,
+    UNCHANGED,
 };
-pub(crate) use self::access::{is_counter, is_trim};
 
 /// Whoever is next loses its place if it has not asked again for this long.
 const NEXT_LIFE_MS: u64 = 250;
 /// About what one key of a hold takes, in bytes and in units of work.
 const KEY_COST: usize = 128;
+
+/// The first access of an exclusive hold.
+const EXCLUSIVE: Access = Access { id: EVERY_KEY, needs: UNCHANGED, breaks: 0, amount: 0 };
 
 /// Orders all chains, oldest first.
 pub type Seniority = (WallTime, ShardId, ChainNumber);
@@ -35,41 +42,23 @@ pub type Seniority = (WallTime, ShardId, ChainNumber);
 /// What one chain's steps on one shard need of its keys, and may do to them.
 #[derive(Debug, Default)]
 pub struct Hold {
+    /// One for each id, in order.
     accesses: SmallVec<[Access; 2]>,
     checked_at: WallTime,
 }
 
 impl Hold {
-    /// With each command comes whether its keys must stay just as they are, whatever it is.
-    ///
-    /// So must a key at which one step may break what another needs. Whether it does can depend on
-    /// anything, as `SET NX` depends on whether the key exists.
+    /// With each command comes whether it left a counter or a stream near the end of its range.
     pub(crate) fn new<'a>(
         checked_at: WallTime,
-        commands: impl Iterator<Item = (Command<'a>, bool)> + Clone,
+        commands: impl Iterator<Item = (Command<'a>, bool)>,
     ) -> Hold {
-        let hold = Hold { accesses: Hold::merged(commands.clone()), checked_at };
-        let at_risk = hold.accesses.iter().filter(|it| it.is_at_risk());
-        let at_risk: Vec<u64> = at_risk.map(|it| it.id).collect();
-        if at_risk.is_empty() {
-            return hold;
-        }
-        let commands = commands.map(|(command, mut is_delicate)| {
-            access::for_each(command, |it| is_delicate |= at_risk.binary_search(&it.id).is_ok());
-            (command, is_delicate)
-        });
-        Hold { accesses: Hold::merged(commands), checked_at }
-    }
-
-    /// It has one access for each id, in order.
-    fn merged<'a>(commands: impl Iterator<Item = (Command<'a>, bool)>) -> SmallVec<[Access; 2]> {
         let mut all = SmallVec::<[Access; 2]>::new();
-        for (command, is_delicate) in commands {
-            let needs = if is_delicate { UNCHANGED } else { 0 };
+        for (command, is_near_limit) in commands {
+            let is_simple = require_simple(command).is_ok();
+            let needs = if is_simple && !is_near_limit { 0 } else { UNCHANGED };
             access::for_each(command, |it| all.push(Access { needs: it.needs | needs, ..it }));
-        }
-        if all.iter().any(|it| it.needs & UNCHANGED != 0) {
-            all.push(Access { id: EVERY_KEY, needs: UNCHANGED, breaks: 0, amount: 0 });
+            all.extend((!is_simple).then_some(EXCLUSIVE));
         }
         all.sort_unstable_by_key(|it| it.id);
         all.dedup_by(|next, kept| {
@@ -79,14 +68,39 @@ impl Hold {
             }
             next.id == kept.id
         });
+        all.iter_mut().filter(|it| it.amount >= COUNTER_RANGE).for_each(|it| it.needs |= UNCHANGED);
         all.shrink_to_fit();
-        all
+        Hold { accesses: all, checked_at }
     }
 
-    /// When it stopped this key's clock, if it did.
-    pub(crate) fn stopped_at(&self, name: &[u8]) -> Option<WallTime> {
-        let at = self.accesses.binary_search_by_key(&access::id_of(name), |it| it.id).ok()?;
-        (self.accesses[at].needs & UNCHANGED != 0).then_some(self.checked_at)
+    fn access_to(&self, id: u64) -> Option<Access> {
+        Some(self.accesses[self.accesses.binary_search_by_key(&id, |it| it.id).ok()?])
+    }
+
+    fn is_exclusive(&self) -> bool {
+        self.accesses.first().is_some_and(|it| it.id == EVERY_KEY)
+    }
+
+    /// The first of its steps on a counter that they move, in all, by more than any counter can hold.
+    pub(crate) fn first_past_any_range(&self, steps: &[Command]) -> Option<usize> {
+        let is_past = |it: &Access| it.amount > i64::MAX as u64;
+        self.accesses.iter().find(|it| is_past(it)).filter(|_| !self.is_exclusive())?;
+        steps.iter().position(|&step| {
+            let mut is_found = false;
+            access::for_each(step, |it| {
+                is_found |= self.access_to(it.id).is_some_and(|it| is_past(&it))
+            });
+            is_found
+        })
+    }
+
+    /// The time as of which these of its steps run. An exclusive hold keeps a key that they need unchanged
+    /// from expiring.
+    pub fn time_of(&self, steps: &[Command], now: WallTime) -> WallTime {
+        let is_kept =
+            |key| self.access_to(access::id_of(key)).is_some_and(|it| it.needs & UNCHANGED != 0);
+        let mut keys = steps.iter().flat_map(|step| step.keys().chain(step.destination()));
+        if self.is_exclusive() && keys.any(is_kept) { now.min(self.checked_at) } else { now }
     }
 
     /// Appends its form in a log. Its ids mean the same to any store.
@@ -109,7 +123,12 @@ impl Hold {
             Some(Access { id: u64::from_le_bytes(id), needs, breaks, amount })
         };
         let accesses = std::iter::from_fn(next).collect();
-        Hold { accesses, checked_at: WallTime(varint::take(&mut bytes).unwrap_or(u64::MAX)) }
+        let checked_at = WallTime(varint::take(&mut bytes).unwrap_or(u64::MAX));
+        let mut hold = Hold { accesses, checked_at };
+        if !hold.is_exclusive() && hold.accesses.iter().any(|it| it.needs & FORMERLY_BOUNDED != 0) {
+            hold.accesses.insert(0, EXCLUSIVE);
+        }
+        hold
     }
 
     /// The part that a pay-back needs: that its counter, and the hash with that, keep their types.
@@ -138,8 +157,6 @@ struct HeldKey {
     breaks: [i32; PROPERTIES],
     /// The most that its counter has moved, or may yet be moved by a hold, since it was first held.
     drift: u64,
-    /// When the latest hold that needs it unchanged was checked.
-    stopped_at: WallTime,
 }
 
 impl HeldKey {
@@ -151,11 +168,6 @@ impl HeldKey {
         }
     }
 
-    /// How many holds have stopped its clock.
-    fn stops(&self) -> i32 {
-        self.needs[UNCHANGED.ilog2() as usize]
-    }
-
     fn allows(&self, access: Access) -> bool {
         let any = |counts: &[i32; PROPERTIES]| {
             (0..PROPERTIES).fold(0, |all, bit| all | Properties::from(counts[bit] > 0) << bit)
@@ -163,14 +175,10 @@ impl HeldKey {
         !self.with_drift(access).conflicts_with(any(&self.needs), any(&self.breaks))
     }
 
-    /// An access that would let a counter move or a collection grow too far counts as one that breaks it.
+    /// An access that would let a counter move too far counts as one that breaks it.
     fn with_drift(&self, access: Access) -> Access {
-        // Earlier holds may yet add all that was counted, so a trim waits until none is left.
-        if access.needs & BOUNDED != 0 && self.drift >= COUNTER_RANGE {
-            return Access { breaks: Properties::MAX, ..access };
-        }
         let is_far = access.amount > 0 && self.drift.saturating_add(access.amount) >= COUNTER_RANGE;
-        Access { breaks: access.breaks | if is_far { COUNTER | BOUNDED } else { 0 }, ..access }
+        Access { breaks: access.breaks | if is_far { COUNTER } else { 0 }, ..access }
     }
 }
 
@@ -195,6 +203,7 @@ pub struct Holds {
     keys: HashMap<u64, HeldKey>,
     next: HashMap<u64, Next>,
     swept_at: WallTime,
+    exclusive_holds: usize,
 }
 
 impl Holds {
@@ -203,19 +212,10 @@ impl Holds {
         self.keys.is_empty() && self.next.is_empty()
     }
 
+    /// Whether any hold is exclusive.
     #[inline(always)]
-    pub(crate) fn stops_clocks(&self) -> bool {
-        !self.keys.is_empty() && self.stopped(EVERY_KEY).is_some()
-    }
-
-    /// When the key's clock was stopped, if it is.
-    pub(crate) fn stopped_at(&self, name: &[u8]) -> Option<WallTime> {
-        self.stopped(access::id_of(name))
-    }
-
-    fn stopped(&self, id: u64) -> Option<WallTime> {
-        let key = self.keys.get(&id).filter(|it| it.stops() > 0)?;
-        Some(key.stopped_at)
+    pub fn are_exclusive(&self) -> bool {
+        self.exclusive_holds > 0
     }
 
     /// Adds a hold, or else gives the id of the key that it must wait for. A chain that has begun
@@ -244,19 +244,17 @@ impl Holds {
 
     /// Adds a hold that was granted earlier, whoever else holds its keys or waits for them.
     pub fn restore(&mut self, hold: &Hold) {
+        self.exclusive_holds += usize::from(hold.is_exclusive());
         for &access in &hold.accesses {
             let key = self.keys.entry(access.id).or_default();
             key.count(access, 1);
-            if access.needs & UNCHANGED != 0 {
-                let others = Some(key.stopped_at).filter(|_| key.stops() > 1);
-                key.stopped_at = hold.checked_at.max(others.unwrap_or_default());
-            }
             key.drift = key.drift.saturating_add(access.amount);
         }
     }
 
     /// Ends a hold that was added.
     pub fn remove(&mut self, hold: Hold) {
+        self.exclusive_holds -= usize::from(hold.is_exclusive());
         for access in hold.accesses {
             let key = self.keys.get_mut(&access.id).expect("it is held");
             key.count(access, -1);

@@ -1,57 +1,149 @@
-//! A chain's check of arguments, against what random commands do to random data.
+//! A chain's checks and holds, against what random commands do to random data.
 
-use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tidemark_command::chain::Rules;
-use tidemark_command::{Command, Database, Reply};
+use rand::{Rng, SeedableRng};
+use tidemark_command::chain::{Role, Step, require_simple};
+use tidemark_command::{Command, Reply};
 use tidemark_dpr::WallTime;
 
-use super::generate::{Generator, TEMPLATES, templates};
-use super::{Shard, encode};
-use crate::StepRunner;
+use super::generate::{Generator, NEWER_TEMPLATES, TEMPLATES, templates};
+use super::{Shard, encode, words};
+use crate::{Hold, Limits, Refusal, Rehearsal, StepFailure, StepRunner};
 
-const DEPEND_ON_DATA: &[&str] = &[
-    "WRONGTYPE",
-    "INSUFFICIENT",
-    "NOGROUP",
-    "BUSYGROUP",
-    "INVALIDOBJ",
-    "would overflow",
-    "not an integer",
-    "could not decode",
-    "index out of range",
-    "no such key",
-    "than the target stream",
-    "requires the key to exist",
-    "resulting score",
-    "scores can't be converted",
-];
+const AS_A_REQUEST: Limits = Limits { keeps_holds: true, ..Limits::NONE };
+const DEPEND_ON_DATA: &[&str] = &["WRONGTYPE", "INSUFFICIENT", "would overflow", "not an integer"];
+
+fn generator(keys: usize) -> Generator {
+    let more = "xadd K 7-*|* M V; incrby K 4000000000000000000|-4000000000000000000; del K";
+    let templates = [TEMPLATES, NEWER_TEMPLATES, more].map(templates).concat();
+    Generator { keys, members: 3, time: |rng| rng.random_range(-1..30), templates }
+}
+
+fn parsed(encoded: &[u8]) -> Command<'_> {
+    Command::parse(encoded).unwrap().0
+}
+
+fn is_simple(encoded: &[u8]) -> bool {
+    Command::parse(encoded).is_ok_and(|(command, _)| require_simple(command).is_ok())
+}
+
+impl Shard {
+    fn rehearse(&mut self, steps: &[Vec<u8>]) -> Rehearsal {
+        let steps: Vec<_> = steps.iter().map(|it| parsed(it)).collect();
+        let on = (&mut self.store, &mut self.changes);
+        Rehearsal::of((&[], &steps), on, WallTime(self.now_ms), Limits::NONE)
+    }
+
+    fn run_step(&mut self, hold: &Hold, step: &[u8]) -> Reply {
+        let (step, mut result) = (Step { command: parsed(step), role: Role::Forward }, Vec::new());
+        let time = hold.time_of(&[step.command], WallTime(self.now_ms));
+        let on = (&mut self.store, &mut self.changes);
+        StepRunner::default().run(step, on, (time, Limits::NONE), |_| true, &mut result);
+        Reply::decode(&result).unwrap().0
+    }
+}
 
 #[test]
-fn a_command_is_refused_if_and_only_if_its_arguments_are_wrong_whatever_the_data() {
-    let (mut runner, mut refused) = (StepRunner::default(), 0);
-    for seed in 0..100 {
+fn a_step_is_refused_if_and_only_if_its_arguments_are_wrong_whatever_the_data() {
+    let (mut runner, generator, mut refused) = (StepRunner::default(), generator(3), 0);
+    for seed in 0..300 {
         let (mut shard, rng) = (Shard::new(seed), &mut StdRng::seed_from_u64(seed));
-        let templates = templates(TEMPLATES);
-        let generator = Generator { keys: 3, members: 3, time: |_| 1000, templates };
         for _ in 0..1000 {
             let words = generator.command(rng);
             let (encoded, effects) = (encode(&words), shard.changes.effects());
             let reply = shard.execute(&encoded);
-            let Ok((command, _)) = Command::parse(&encoded) else { continue };
-            if Rules::default().admit(command, Database::SHARDED).is_err() {
+            if !is_simple(&encoded) {
                 continue;
             }
-            if let Err(error) = runner.check_arguments(command, WallTime(shard.now_ms)) {
+            if let Err(error) = runner.check_arguments(parsed(&encoded), WallTime(shard.now_ms)) {
                 assert_eq!(shard.changes.effects(), effects, "{words:?}: {error}");
                 refused += 1;
             } else if let Reply::Error(error) = reply {
                 let is_known = DEPEND_ON_DATA.iter().any(|words| error.contains(words));
-                // A pattern of `SORT` takes its keys from the data.
-                let is_pattern = error.starts_with("CROSSSLOT") && encoded.contains(&b'*');
-                assert!(is_known || is_pattern, "{words:?} passed: {error}");
+                assert!(is_known, "{words:?} passed: {error}");
             }
         }
     }
     assert!(refused > 1000, "{refused}");
+}
+
+/// The clock also goes back, as it may in a failover or a restore.
+#[test]
+fn steps_that_passed_their_check_succeed_whatever_others_and_the_clock_do() {
+    let (generator, mut passed, mut waits) = (generator(1), 0, 0);
+    for seed in 0..300 {
+        let (mut shard, rng) = (Shard::new(seed), &mut StdRng::seed_from_u64(seed));
+        // Most commands meet at one of two keys.
+        let draw = |rng: &mut StdRng| {
+            let mut words = generator.command(rng);
+            let key = words.get_mut(1).filter(|_| rng.random_bool(0.9));
+            key.into_iter().for_each(|key| *key = format!("k{}", rng.random_range(0..2)));
+            encode(&words)
+        };
+        shard.now_ms = 1 << 20;
+        for _ in 0..200 {
+            let count = rng.random_range(1..5);
+            let steps: Vec<_> = std::iter::repeat_with(|| draw(rng))
+                .filter(|it| is_simple(it))
+                .take(count)
+                .collect();
+            let Rehearsal { failure: None, hold, .. } = shard.rehearse(&steps) else {
+                shard.execute(&draw(rng));
+                continue;
+            };
+            shard.store.holds().restore(&hold);
+            for step in &steps {
+                for _ in 0..rng.random_range(0..12) {
+                    let (ran, _) = shard.execute_within(&draw(rng), AS_A_REQUEST);
+                    waits += usize::from(ran.refusal == Some(Refusal::Held));
+                }
+                shard.now_ms = shard.now_ms.saturating_add_signed(rng.random_range(-20..25));
+                let reply = shard.run_step(&hold, step);
+                assert!(
+                    !matches!(reply, Reply::Error(_)),
+                    "seed {seed}: {}: {reply:?}",
+                    step.escape_ascii()
+                );
+            }
+            shard.store.holds().remove(hold);
+            shard.now_ms += rng.random_range(0..20);
+            passed += 1;
+        }
+    }
+    assert!(passed > 10_000 && waits > 10_000, "{passed} chains, and {waits} writes that waited");
+}
+
+#[test]
+fn amounts_that_would_overflow_a_counter_that_had_expired_are_refused() {
+    let (mut shard, step) = (Shard::new(0), words("incrby k 4000000000000000000"));
+    shard.say("set k -4000000000000000000 px 5");
+    assert_eq!(shard.rehearse(&[step.clone(), step.clone()]).failure, None);
+    let failure = shard.rehearse(&[words("incr other"), step.clone(), step.clone(), step]).failure;
+    assert!(matches!(failure, Some((1, StepFailure::Error(it))) if it.contains("add up")));
+}
+
+#[test]
+fn an_earlier_releases_step_has_its_shard_to_itself_and_its_key_does_not_expire() {
+    for (setup, read) in [
+        ("set offer sword px 5", "get offer"),
+        ("hsetex offer px 5 fields 1 sword 1", "hlen offer"),
+    ] {
+        let (mut shard, mut logged) = (Shard::new(0), Vec::new());
+        let steps = ["copy offer spare", "rename spare owned", "set lease ann px 9"].map(words);
+        shard.say(setup);
+        shard.rehearse(&steps).hold.encode(&mut logged);
+        let hold = Hold::decode(&logged);
+        shard.store.holds().restore(&hold);
+        shard.now_ms = 5000;
+        assert_eq!((shard.expire(10), shard.store.next_expiry()), (false, None));
+        for line in [read, "del offer", "flushall", "keys *"] {
+            let (ran, _) = shard.execute_within(&words(line), AS_A_REQUEST);
+            assert_eq!(ran.refusal, Some(Refusal::Held), "{line}");
+        }
+        let ok = Reply::Status("OK".into());
+        assert_eq!(steps.map(|it| shard.run_step(&hold, &it)), [Reply::Int(1), ok.clone(), ok]);
+        shard.store.holds().remove(hold);
+        shard.expire(10);
+        assert_eq!((shard.store.len(), shard.say("pttl lease")), (1, Reply::Int(9)));
+    }
 }

@@ -22,8 +22,8 @@ const CHAIN_KEY: u32 = 1 << 31;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChainStep {
     pub key: Key,
-    /// A debit, a credit or a push. Or else `Set`, which stands for a write that always fails on the data,
-    /// and so must refuse its chain.
+    /// A debit, a credit or a push. Or else `Set`, which stands for two writes to a list, of which the
+    /// second always fails on the data, and so must refuse its chain.
     pub action: Action,
 }
 
@@ -38,7 +38,7 @@ impl Key {
 impl Value {
     /// Whether an error is a failed debit's, or that of a chain's write that always fails.
     pub fn is_insufficient(error: &str) -> bool {
-        error.starts_with("INSUFFICIENT") || error.ends_with("('lset')")
+        error.starts_with("INSUFFICIENT") || error.ends_with("('sadd')")
     }
 }
 
@@ -122,12 +122,13 @@ impl Workload {
 
     pub(super) fn chain_command(&self, chain: OpId) -> Words {
         let words = |ChainStep { key, action }| match action {
-            Action::Debit(amount) => self.words("DEBIT", key, &[&amount.to_string()]),
-            Action::Credit(amount) => self.words("INCRBY", key, &[&amount.to_string()]),
-            Action::Push => self.words("RPUSH", key, &[&chain.value().to_string()]),
-            _ => self.words("LSET", key, &["1000", "0"]),
+            Action::Debit(amount) => vec![self.words("DEBIT", key, &[&amount.to_string()])],
+            Action::Credit(amount) => vec![self.words("INCRBY", key, &[&amount.to_string()])],
+            Action::Push => vec![self.words("RPUSH", key, &[&chain.value().to_string()])],
+            _ => vec![self.words("RPUSH", key, &["0"]), self.words("SADD", key, &["0"])],
         };
-        let commands = self.steps(chain).into_iter().flat_map(|it| [vec![";".into()], words(it).0]);
+        let commands = self.steps(chain).into_iter().flat_map(words);
+        let commands = commands.flat_map(|it| [vec![";".into()], it.0]);
         Words(std::iter::once(Words::CHAIN.into()).chain(commands.flatten()).collect())
     }
 

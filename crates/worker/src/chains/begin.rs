@@ -3,8 +3,10 @@
 //! The request is answered at once, with the chain's number while it is open. The reply follows on
 //! the same link when it closes. A client that loses the link, or sees a rollback, asks again.
 
-use tidemark_command::chain::Chain;
-use tidemark_command::shard_of;
+use std::fmt::Display;
+
+use tidemark_command::chain::{Chain, require_simple};
+use tidemark_command::{Command, shard_of};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Caller, ChainNumber, Claim, Now};
 use tidemark_proto::{Link, ONE_CHAIN_CLAIM, Outcome, Request, RequestFrame, Trust};
@@ -16,8 +18,8 @@ use crate::context::{Context, Visitor};
 use crate::requests::{MAX_JUMP, MAX_UNSENT_BYTES, Requests};
 use crate::run::Run;
 
-/// Only commands that end within this much of a chain have their arguments tried, since each trial may do
-/// much work for each byte. The chain's check finds what is wrong with the others.
+/// Only commands that end within this much of a chain have their arguments tried, since a trial runs the
+/// command. The chain's check finds what is wrong with the others.
 const MAX_TRIED_BYTES: usize = 64 << 10;
 /// About how often a chain is read through, to parse it, route it and record it.
 const READINGS: usize = 8;
@@ -101,8 +103,10 @@ impl Chains {
                 if let Some(outcome) =
                     home.answer_known_chain(now.time, (request, claim), &run, body)
                 {
-                    return outcome;
+                    return Ok(outcome);
                 }
+                // Only now, since a repeat of an earlier release's chain must get that one's reply.
+                require_simple_steps(chain)?;
                 let refusal = if home.lacks_memory_for_chain(with.budget, &run) {
                     Outcome::OutOfMemory
                 } else if home.files.defers_write(request, run.count, &mut with.budget.disks)
@@ -114,11 +118,11 @@ impl Chains {
                     let (number, record) = home.open_chain(now, (chain, claim), after);
                     self.drivers.add(home, number, &record, shards);
                     body.extend_from_slice(&number.placeholder());
-                    return Outcome::Ran(home.versions.open());
+                    return Ok(Outcome::Ran(home.versions.open()));
                 };
-                home.refuse_chain(with, (request, claim), &run, refusal, body)
+                Ok(home.refuse_chain(with, (request, claim), &run, refusal, body))
             });
-        Ok(outcome.unwrap_or_else(|refusal| refusal))
+        outcome.unwrap_or_else(Ok)
     }
 }
 
@@ -133,13 +137,22 @@ fn parse<'a>(request: &'a [u8], turn: &mut Turn) -> Result<(Chain<'a>, Run<'a>),
         if bytes > MAX_TRIED_BYTES {
             break;
         }
-        let work = turn.runner.check_arguments(step.command, turn.now.wall).map_err(|error| {
-            let name = step.command.spec().name;
-            format!("{error}, in command {place} ('{name}'); none of the chain ran")
-        })?;
-        turn.requests.budget.spend(work);
+        if require_simple(step.command).is_ok() {
+            let work = turn.runner.check_arguments(step.command, turn.now.wall);
+            turn.requests.budget.spend(work.map_err(|it| refusal_at(place, step.command, it))?);
+        }
     }
     Ok((chain, run))
+}
+
+fn require_simple_steps(chain: Chain) -> Result<(), String> {
+    (1..).zip(chain.steps()).try_for_each(|(place, step)| {
+        require_simple(step.command).map_err(|it| refusal_at(place, step.command, it))
+    })
+}
+
+fn refusal_at(place: usize, command: Command, error: impl Display) -> String {
+    format!("{error}, in command {place} ('{}'); none of the chain ran", command.spec().name)
 }
 
 fn claim_of(visitor: Option<Visitor>, request: &Request) -> Result<Claim, String> {

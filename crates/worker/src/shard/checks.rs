@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 use tidemark_command::Command;
-use tidemark_command::chain::{Findings, is_condition};
+use tidemark_command::chain::{Findings, is_condition, require_simple};
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ChainNumber, ShardId, StepId, WallTime};
 use tidemark_proto::{
@@ -44,8 +44,18 @@ pub(super) struct Reservations {
 }
 
 impl Reservations {
-    pub fn hold_of(&self, home: ShardId, chain: ChainNumber) -> Option<&Hold> {
-        self.by_chain.get(&(home, chain))?.hold.as_ref()
+    pub fn hold_of(&self, chain: (ShardId, ChainNumber)) -> Option<&Hold> {
+        self.by_chain.get(&chain)?.hold.as_ref()
+    }
+
+    /// See [`Hold::time_of`].
+    pub fn time_of(
+        &self,
+        chain: (ShardId, ChainNumber),
+        steps: &[Command],
+        now: WallTime,
+    ) -> WallTime {
+        self.hold_of(chain).map_or(now, |hold| hold.time_of(steps, now))
     }
 
     /// A step has taken this much of what was kept for it.
@@ -98,14 +108,24 @@ impl Shard {
         if !keeps_hold {
             self.empty_reservation((home, chain));
         }
+        if !has_begun && self.store.holds().are_exclusive() {
+            return StepResult::Later;
+        }
+        // An earlier release has recorded it. None of it has run, so it can still be refused whole.
+        let not_simple = (steps.iter().zip(&indices))
+            .find_map(|(&step, &index)| Some((index, require_simple(step).err()?.to_string())));
+        if !has_begun && not_simple.is_some() {
+            findings.failure = not_simple;
+            return StepResult::Checked(self.depend_on(None, now.time), findings);
+        }
         let limits = budget.limits(is_final, || self.store.memory_bytes() + own_bytes);
         let memory_bytes = if has_begun { usize::MAX } else { limits.memory_bytes };
         let limits = Limits { memory_bytes, keeps_holds: false, ..limits };
-        let time =
-            self.store.time_of_steps(self.reservations.hold_of(home, chain), &steps, now.wall);
+        let time = self.reservations.time_of((home, chain), &steps, now.wall);
         let on = (&mut self.store, &mut self.changes);
         let Rehearsal { mut failure, hold, memory_bytes, work } =
             Rehearsal::of((&debits, &steps), on, time, limits);
+        self.note_changes(now.time);
         // The memory is spent as work, so that the worker is weighed again.
         budget.spend(work.max(memory_bytes));
         if needs_room && budget.is_out_of_memory() {
@@ -120,7 +140,6 @@ impl Shard {
             }
             // Its hold has kept the steps fit, and they are not bound by that limit.
             Some((_, StepFailure::Limit(Refusal::Work))) if keeps_hold => None,
-            Some((_, StepFailure::Limit(Refusal::Held))) => return StepResult::Later,
             Some((place, StepFailure::Limit(limit))) => Some((indices[place], limit.to_string())),
             Some((place, StepFailure::Error(error))) => Some((indices[place], error)),
             None => None,

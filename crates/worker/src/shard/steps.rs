@@ -1,6 +1,6 @@
 //! A chain's operations on one shard: its beginning, a step, and its closing.
 
-use tidemark_command::chain::{Chain, Course, Role, Step};
+use tidemark_command::chain::{Chain, Course, Role, Step, require_simple};
 use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{
@@ -18,8 +18,12 @@ use crate::run::Run;
 
 /// A shard's open chains may take this much, and then one more.
 const MAX_RECORD_BYTES: usize = 32 << 20;
-/// For a step that no hold guards, as in a restore. It once passed a check within [`MAX_WORK`].
-const MAX_UNHELD_STEP_WORK: usize = 2 * MAX_WORK;
+
+/// A simple step's work is bounded by its arguments, and a held one's by its check. Any other is from an
+/// earlier release, as in a restore, and once passed a check within [`MAX_WORK`].
+fn work_allowed(step: Step, is_held: bool) -> usize {
+    if is_held || require_simple(step.command).is_ok() { Limits::NONE.work } else { 2 * MAX_WORK }
+}
 
 /// What running a step takes from the worker.
 pub(crate) struct StepContext<'a> {
@@ -200,10 +204,9 @@ impl Shard {
         let is_final = budget.allows_long()
             && !(budget.is_backlogged() || self.bound.is_raised() || is_throttled);
         let mut limits = Limits { memory_bytes: usize::MAX, ..budget.limits(is_final, || 0) };
-        let hold = self.reservations.hold_of(id.home, id.chain);
+        let chain = (id.home, id.chain);
         if is_final {
-            // A hold bounds how many more elements a trim meets than in its check, but not their sizes.
-            limits.work = if hold.is_some() { Limits::NONE.work } else { MAX_UNHELD_STEP_WORK };
+            limits.work = work_allowed(step, self.reservations.hold_of(chain).is_some());
         }
         let (spent, memory_bytes, mut lacks_disk) =
             (budget.excess_bytes, self.memory_bytes(), false);
@@ -216,7 +219,7 @@ impl Shard {
             });
             !lacks_disk
         };
-        let time = self.store.time_of_steps(hold, &[step.command], now.wall);
+        let time = self.reservations.time_of(chain, &[step.command], now.wall);
         let redo_start = self.changes.redo_len();
         let Execution { work, reply_bytes, padded_bytes, refusal, .. } =
             runner.run(step, (&mut self.store, &mut self.changes), (time, limits), accepts, out);
@@ -246,7 +249,7 @@ impl Shard {
 
     /// Runs a step for a restore, which keeps the receipt as it does for any of its writes.
     pub(super) fn import_step(&mut self, at: WallTime, step: Step, out: &mut Vec<u8>) {
-        let limits = (at, Limits { work: MAX_UNHELD_STEP_WORK, ..Limits::NONE });
+        let limits = (at, Limits { work: work_allowed(step, false), ..Limits::NONE });
         let on = (&mut self.store, &mut self.changes);
         if let Some(refusal) = StepRunner::default().run(step, on, limits, |_| true, out).refusal {
             step.role.write_result(Item::Error(&refusal.to_string()), out);

@@ -1,25 +1,24 @@
 //! What a chain's check refuses, and what it keeps for the steps.
 
-use tidemark_command::{Command, shard_of, slot_of};
-use tidemark_dpr::{Deps, Seq, WallTime, probe};
-use tidemark_store::{Limits, Refusal};
+use tidemark_command::{shard_of, slot_of};
+use tidemark_dpr::{Deps, Seq, probe};
 
 use super::*;
 
 /// The tags `b`, `c` and `a` are on shards 0, 1 and 2.
-const LAST: ShardId = ShardId(2);
+pub(super) const LAST: ShardId = ShardId(2);
 const TRADE: &str = "debit b 30;incr c;incrby a 30";
 
-struct Bank {
-    rig: Rig,
+pub(super) struct Bank {
+    pub rig: Rig,
     disks: Vec<ShardDisk>,
     now: Now,
-    /// The replies of the chains that have closed, oldest first.
-    closed: Vec<Reply>,
+    /// The replies of the chains that have closed or were turned away, oldest first.
+    pub closed: Vec<Reply>,
 }
 
 impl Bank {
-    fn new() -> Bank {
+    pub fn new() -> Bank {
         let mut disks = empty_disks(3);
         let rig = Rig { has_token: true, ..Rig::limited_on(&mut disks) };
         let mut bank = Bank { rig, disks, now: Now::default(), closed: Vec::new() };
@@ -31,7 +30,7 @@ impl Bank {
     }
 
     /// `None` if it has to wait. A chain's reply comes in `closed`.
-    fn call(&mut self, line: &str) -> Option<Reply> {
+    pub fn call(&mut self, line: &str) -> Option<Reply> {
         self.rig.session.0 += 1;
         let (frame, mut routed) = (self.rig.request(1, line), Vec::new());
         let Some(Ok(Frame::Request(request))) = Frames(&frame).next() else { panic!() };
@@ -49,6 +48,9 @@ impl Bank {
                 Frame::Reply(it) if matches!(it.outcome, Outcome::Ran(_)) => {
                     answer = Reply::decode(it.body).ok().map(|(reply, _)| reply);
                 }
+                Frame::Reply(it) if it.outcome == Outcome::Invalid => {
+                    self.closed.push(Reply::Error(String::from_utf8_lossy(it.body).into()));
+                }
                 Frame::Message(message) => {
                     if let Some(WorkerToClient::ChainClosed(closed)) = message.decode() {
                         self.closed.push(Reply::decode(&closed.reply.unwrap()).unwrap().0);
@@ -60,7 +62,7 @@ impl Bank {
         answer
     }
 
-    fn pass_ms(&mut self, ms: u64) {
+    pub fn pass_ms(&mut self, ms: u64) {
         self.now.time = self.now.time + Duration::from_millis(ms);
         let Worker { chains, cx, requests, .. } = &mut self.rig.worker;
         chains.do_chores(cx, self.now.time);
@@ -68,35 +70,35 @@ impl Bank {
         self.listen();
     }
 
-    fn chain(&mut self, commands: &str) -> Option<Reply> {
+    pub fn chain(&mut self, commands: &str) -> Option<Reply> {
         self.call(&format!("chain {commands}"));
         self.closed.pop()
     }
 
     /// Begins a chain whose first step on the last shard finds that at its bound, and waits for time to pass.
-    fn stall(&mut self, commands: &str) {
+    pub fn stall(&mut self, commands: &str) {
         self.call(&format!("set {{a}}filler {}", "x".repeat(40_000)));
         self.rig.worker.cx.config.tuning.max_uncommitted_bytes = 30_000;
         assert_eq!(self.chain(commands), None);
         self.rig.worker.cx.config.tuning.max_uncommitted_bytes = 1 << 30;
     }
 
-    fn shard(&mut self, id: ShardId) -> &mut Shard {
+    pub fn shard(&mut self, id: ShardId) -> &mut Shard {
         self.rig.worker.cx.shards.get_mut(id).unwrap()
     }
 
-    fn gold(&mut self) -> Option<Reply> {
+    pub fn gold(&mut self) -> Option<Reply> {
         self.call("incrby b 0")
     }
 }
 
 #[track_caller]
-fn assert_error(reply: Option<Reply>, words: &str) {
+pub(super) fn assert_error(reply: Option<Reply>, words: &str) {
     assert!(matches!(&reply, Some(Reply::Error(it)) if it.contains(words)), "{reply:?}");
 }
 
 #[track_caller]
-fn assert_whole(reply: Option<Reply>) {
+pub(super) fn assert_whole(reply: Option<Reply>) {
     let Some(Reply::Array(replies)) = &reply else { panic!("{reply:?}") };
     assert!(!replies.iter().any(|it| matches!(it, Reply::Error(_))), "{reply:?}");
 }
@@ -108,8 +110,6 @@ fn a_chain_is_refused_whole_if_any_step_would_fail() {
         ("hset a f 1", TRADE, "WRONGTYPE"),
         ("set a 10.5", TRADE, "not an integer"),
         ("del a", "debit b 30;incr c;set a word;incr a", "in command 4"),
-        ("del a", "debit b 30;incr c;rename {a}1 {a}2", "no such key"),
-        ("setrange a 2000000 x", "debit b 30;incr c;getdel a", "the reply is too long"),
     ] {
         let mut bank = Bank::new();
         bank.call(setup);
@@ -153,49 +153,6 @@ fn only_a_write_that_could_fail_a_step_or_a_pay_back_waits_for_the_chain() {
     bank.pass_ms(5);
     assert_whole(bank.closed.pop());
     harmful.iter().for_each(|line| assert!(bank.call(line).is_some(), "{line}"));
-}
-
-#[test]
-fn others_add_only_so_much_to_a_key_that_a_step_will_trim() {
-    for (step, addition) in [
-        ("ltrim a 0 9", "rpush a x"),
-        ("zremrangebyscore a 0 9", "zadd a 1 x"),
-        ("zremrangebyrank a 0 -9", "zincrby a 1 x"),
-        ("xadd a maxlen 9 * f v", "xadd a * f v"),
-    ] {
-        let mut bank = Bank::new();
-        bank.stall(&format!("debit b 30;incr {{a}}first;{step}"));
-        assert!(bank.call(addition).is_some(), "{step}");
-        let large = format!("{addition}{}", "x".repeat(6 << 20));
-        assert_eq!([(); 3].map(|()| bank.call(&large).is_some()), [true, true, false], "{step}");
-        bank.pass_ms(5);
-        assert_whole(bank.closed.pop());
-        assert!(bank.call(&large).is_some(), "{step}");
-    }
-}
-
-#[test]
-fn a_chain_is_refused_if_any_draw_of_its_spop_would_be_too_long() {
-    let mut bank = Bank::new();
-    bank.call(&format!("sadd a {}", "x".repeat(1_100_000)));
-    for _ in 0..8 {
-        bank.call("sadd a 1 2 3 4 5 6 7");
-        assert_error(bank.chain("debit b 1;incr c;spop a"), "in command 3");
-    }
-    bank.call(&format!("srem a {}", "x".repeat(1_100_000)));
-    assert_whole(bank.chain("debit b 1;incr c;spop a 3"));
-    assert_eq!(bank.gold(), Some(Reply::Int(99)));
-}
-
-#[test]
-fn a_second_draw_is_checked_on_what_the_first_might_leave() {
-    let mut bank = Bank::new();
-    bank.call(&format!("sadd a {} {} z", "x".repeat(600_000), "y".repeat(600_000)));
-    for _ in 0..8 {
-        assert_error(bank.chain("debit b 1;incr c;spop a;spop a 2"), "the reply is too long");
-    }
-    bank.call("sadd {a}deck 1 2 3 4");
-    assert_whole(bank.chain("debit b 1;spop {a}deck;spop {a}deck 2"));
 }
 
 #[test]
@@ -245,18 +202,6 @@ fn chains_share_a_purse_but_not_with_one_that_would_spoil_it_and_that_one_does_n
     assert_eq!((bank.closed.len(), bank.gold()), (2, Some(Reply::Int(68))));
 }
 
-#[test]
-fn a_key_that_a_step_needs_is_not_even_removed() {
-    let mut bank = Bank::new();
-    bank.call("set {a}1 sword");
-    bank.stall("debit b 30;incr c;rename {a}1 {a}2");
-    for line in ["del {a}1", "pexpire {a}1 1", "flushall"] {
-        assert_eq!(bank.call(line), None, "{line}");
-    }
-    bank.pass_ms(5);
-    assert_whole(bank.closed.pop());
-}
-
 impl Bank {
     /// Commits all that has run. A rollback keeps it.
     fn commit(&mut self) {
@@ -304,8 +249,8 @@ impl Bank {
 /// The middle shard has a hold, and is told to leave. `go_on` does the rest, before it serves again.
 fn rival_waits_after_a_move(go_on: fn(&mut Bank, ShardId)) -> bool {
     let (mut bank, moved) = (Bank::new(), ShardId(1));
-    bank.call("set {c}1 sword");
-    bank.stall("debit b 30;incr {b}sales;incr a;rename {c}1 {c}2");
+    bank.call("rpush {c}1 shield");
+    bank.stall("debit b 30;incr {b}sales;incr a;rpush {c}1 sword");
     // A new view has the chain try again, so it must stay stalled.
     bank.rig.worker.cx.config.tuning.max_uncommitted_bytes = 30_000;
     bank.place(moved, NodeId(0), Phase::Leaving { to: NodeId(1) });
@@ -316,13 +261,13 @@ fn rival_waits_after_a_move(go_on: fn(&mut Bank, ShardId)) -> bool {
         assert_eq!(bank.call(harmless), Some(Reply::Int(1)), "{harmless}");
     }
     assert_eq!(bank.closed, []);
-    if bank.call("del {c}1").is_some() {
+    if bank.call("set {c}1 junk").is_some() {
         return false;
     }
     bank.rig.worker.cx.config.tuning.max_uncommitted_bytes = 1 << 30;
     (0..3).for_each(|_| bank.pass_ms(200));
     assert_whole(bank.closed.pop());
-    assert_eq!([bank.gold(), bank.call("del {c}2")], [70, 1].map(|it| Some(Reply::Int(it))));
+    assert_eq!([bank.gold(), bank.call("llen {c}1")], [70, 2].map(|it| Some(Reply::Int(it))));
     assert_whole(bank.chain(TRADE));
     true
 }
@@ -345,15 +290,14 @@ fn a_hold_stands_if_its_shards_move_is_called_off() {
 fn a_chain_that_has_begun_keeps_its_holds_through_a_rollback_and_any_wait() {
     let rival_waits = || {
         let mut bank = Bank::new();
-        bank.call("set {a}1 sword");
-        bank.stall("debit b 30;incr c;rename {a}1 {a}2");
+        bank.stall("debit b 30;incr c;rpush {a}1 sword");
         // The home does not get to check the chain again.
         bank.shard(SHARD).is_paused = true;
         let version = bank.shard(LAST).versions.open();
         bank.shard(LAST).roll_back(version, WorldLine::default(), Time(0), &mut Vec::new());
         bank.now.time = Time(0) + Duration::from_secs(5);
         for _ in 0..3 {
-            if bank.call("del {a}1").is_some() {
+            if bank.call("set {a}1 junk").is_some() {
                 return false;
             }
             bank.pass_ms(10_000);
@@ -361,8 +305,8 @@ fn a_chain_that_has_begun_keeps_its_holds_through_a_rollback_and_any_wait() {
         bank.shard(SHARD).is_paused = false;
         (0..3).for_each(|_| bank.pass_ms(200));
         assert_whole(bank.closed.pop());
-        assert_eq!(bank.call("del {a}2"), Some(Reply::Int(1)));
-        assert_eq!(bank.call("del {a}1"), Some(Reply::Int(0)));
+        assert_eq!(bank.call("llen {a}1"), Some(Reply::Int(1)));
+        assert!(bank.call("set {a}1 junk").is_some());
         true
     };
     assert!(rival_waits());
@@ -385,7 +329,7 @@ fn a_restored_hold_ends_once_its_home_says_that_the_chain_is_over() {
 #[test]
 fn a_debit_that_another_follows_is_held_until_the_closing_is_committed() {
     let mut bank = Bank::new();
-    assert_whole(bank.chain("debit b 0;debit c 0;debit a 0;incrbyfloat {c}fee 0.5"));
+    assert_whole(bank.chain("debit b 0;debit c 0;debit a 0;rpush {c}fee 1"));
     bank.pass_ms(100);
     assert_eq!(bank.call("set c word"), None);
     assert!(bank.call("set a word").is_some() && bank.call("set {c}fee word").is_some());
@@ -398,62 +342,26 @@ fn a_debit_that_another_follows_is_held_until_the_closing_is_committed() {
 fn a_chain_that_was_paid_back_keeps_its_holds_until_the_closing_is_committed() {
     let mut bank = Bank::new();
     bank.call("mset a 1 {a}unused 0");
-    bank.call("set {c}offer sword");
-    bank.stall("debit b 30;debit a 1;rename {c}offer {c}owned");
+    bank.stall("debit b 30;debit a 1;rpush {c}owned sword");
     bank.call("debit a 1");
     bank.pass_ms(5);
     assert_error(bank.closed.pop(), "INSUFFICIENT");
     bank.pass_ms(100);
-    assert_eq!(bank.call("del {c}offer"), None);
+    assert_eq!(bank.call("incr {c}owned"), None);
     bank.commit();
     bank.pass_ms(100);
-    assert_eq!(bank.call("del {c}offer"), Some(Reply::Int(1)));
-}
-
-#[test]
-fn a_key_that_a_chain_needs_expires_only_once_the_chain_is_over() {
-    for (setup, read) in [
-        ("set {a}1 sword px 5", "get {a}1"),
-        ("hsetex {a}1 px 5 fields 1 sword 1", "hget {a}1 sword"),
-    ] {
-        let mut bank = Bank::new();
-        bank.call(setup);
-        bank.call("set {a}other x px 6");
-        bank.stall("debit b 30;incr c;copy {a}1 {a}2;rename {a}2 {a}3");
-        bank.shard(LAST).restore_holds();
-        let (store, later) = (&mut bank.shard(LAST).store, WallTime(5000));
-        let changes = &mut Default::default();
-        assert!(!store.expire(later, changes, 10));
-        assert_eq!((store.len(), store.next_expiry()), (2, None), "only the other key has gone");
-
-        let [read, rival] = [read, "lpop {a}1"].map(|line| {
-            let mut bytes = Vec::new();
-            encode_command(&mut bytes, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
-            bytes
-        });
-        let [read, rival] = [&read, &rival].map(|it| Command::parse(it).unwrap().0);
-        for command in [read, rival] {
-            let (limits, out) = (Limits { keeps_holds: true, ..Limits::NONE }, &mut Vec::new());
-            let ran = store.execute_if((command, []), later, changes, out, limits, |_| true);
-            assert_eq!(ran.refusal, Some(Refusal::Held));
-        }
-        store.execute(read, later, changes, &mut Vec::new());
-        assert_eq!(store.len(), 2, "nor does another chain's step remove it");
-
-        bank.pass_ms(5000);
-        assert_whole(bank.closed.pop());
-        assert_eq!(bank.call("exists {a}1 {a}3"), Some(Reply::Int(2)));
-        bank.shard(LAST).store.expire(later, changes, 10);
-        assert_eq!(bank.call("exists {a}1 {a}3"), Some(Reply::Int(0)));
-    }
+    assert_eq!(bank.call("incr {c}owned"), Some(Reply::Int(1)));
 }
 
 #[test]
 fn the_memory_that_a_step_will_take_is_kept_for_it() {
     let mut bank = Bank::new();
-    bank.rig.worker.limit_memory(Some(20 << 20));
-    assert_error(bank.chain("debit b 30;incr c;setrange a 30000000 x"), "OOM");
-    bank.stall("debit b 30;incr c;setrange a 12000000 x");
+    let storing = format!("debit b 30;incr c;set a {}", "x".repeat(12_000_000));
+    bank.rig.worker.limit_memory(Some(8 << 20));
+    assert_error(bank.chain(&storing), "OOM");
+    let mut bank = Bank::new();
+    bank.rig.worker.limit_memory(Some(32 << 20));
+    bank.stall(&storing);
     assert_error(bank.call("setrange {c}other 12000000 x"), "OOM");
     bank.rig.worker.limit_memory(Some(0));
     bank.pass_ms(5);
@@ -482,34 +390,6 @@ fn a_pay_back_depends_on_the_condition_that_failed() {
     assert!(depends());
     if cfg!(debug_assertions) {
         assert!(!probe::observe(Some("chains: a pay-back has no dependency"), depends).0);
-    }
-}
-
-#[test]
-fn a_debits_short_deadline_does_not_refuse_its_chain() {
-    let mut bank = Bank::new();
-    bank.call("set {a}quota 5 px 500");
-    bank.call("rpush {a}loot sword");
-    assert_whole(bank.chain("debit {a}quota 1;lpop {a}loot"));
-    assert_whole(bank.chain("debit {a}quota 1;rename {a}quota {a}old"));
-}
-
-#[test]
-fn nobody_changes_whether_a_step_sets_what_would_fail_a_later_one() {
-    for (setup, steps, rival) in [
-        ("set a 5", "set a word nx;incr a", "del a"),
-        ("rpush a x", "setnx a 1;rpush a y", "lpop a"),
-        ("del a", "set a word xx;incr a", "incr a"),
-        ("hset a f 5", "hsetnx a f word;hincrby a f 1", "hdel a f"),
-        ("hset a f 5", "hsetnx a f word;hincrby a f 1", "flushall"),
-    ] {
-        let mut bank = Bank::new();
-        bank.call(setup);
-        bank.stall(&format!("debit b 30;incr c;{steps}"));
-        let early = bank.call(rival);
-        bank.pass_ms(5);
-        assert_whole(bank.closed.pop());
-        assert!(early.is_none() && bank.call(rival).is_some(), "{rival}");
     }
 }
 

@@ -16,7 +16,7 @@ impl Bench {
 
 #[test]
 fn a_chain_that_has_begun_ends_although_the_disk_is_outgrown_meanwhile() {
-    for growth in ["lpush a 1", "setrange a 100000 x"] {
+    for growth in ["lpush a 1".into(), format!("set a {}", "x".repeat(20_000))] {
         let mut bench =
             Bench::new(2, Tuning { max_uncommitted_bytes: 30_000, ..Tuning::default() });
         // The second shard is at its bound, so it takes the check but no step.
@@ -39,7 +39,7 @@ fn a_chain_that_would_add_more_than_the_disk_has_room_for_does_not_begin() {
     assert!(bench.set(1, 0, 2048 * KIB));
     bench.disk.set_capacity(Some(16 * MIB));
     bench.wait(2);
-    bench.begin_chain("incr b;setrange a 20000000 x");
+    bench.begin_chain(&format!("incr b;set a {}", "x".repeat(16_000_000)));
     bench.wait(1);
     assert_eq!(bench.keys(), [0, 1]);
 }
