@@ -214,6 +214,11 @@ impl Rig {
     }
 }
 
+/// A command that takes several times its own length in memory.
+fn large_addition(members: usize) -> String {
+    (0..members).fold("sadd a".into(), |line, member| line + &format!(" {member:x}"))
+}
+
 fn empty_disks(shards: usize) -> Vec<ShardDisk> {
     (0..shards).map(|_| ShardDisk::new(MemDisk::new().fs("shard"))).collect()
 }

@@ -19,7 +19,9 @@ from rig.slots import tags
 start(Cluster("a", "--shards", 4, "--workers", 3, "--lease-ms", 30000, "--op-timeout-ms", 25000))
 *players, post = tags(4)
 purses, mail, huge = [tag + "gold" for tag in players], post + "mail", [tag + "huge" for tag in players]
-Client(DURABLE).many([("SET", purse, 100) for purse in purses] + [("SET", key, 2**62) for key in huge])  # A step needs such a counter to itself.
+Client(DURABLE).many(
+    [("SET", purse, 100) for purse in purses] + [("SET", key, 2**62) for key in huge]
+)  # A step needs such a counter to itself.
 outcomes: list[str] = []
 end = time.time() + 6
 

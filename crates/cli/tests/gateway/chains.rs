@@ -259,7 +259,7 @@ fn a_chain_does_not_begin_if_it_would_take_any_worker_past_its_limit() {
     raw.call(STOCK);
     let map = "x".repeat(1_300_000);
     for tag in ["{a}", "{b}"] {
-        assert_eq!(raw.call(&format!("SETRANGE {tag}filler 8000000 x")), ":8000001");
+        assert_eq!(raw.call(&format!("SETRANGE {tag}filler 20000000 x")), ":20000001");
         // Each would fit alone.
         let steps = (0..12).map(|n| format!("; SET {tag}map{n} {map}"));
         let commands = format!("DEBIT {{b}}gold 1{}", steps.collect::<String>());

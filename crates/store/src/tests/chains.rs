@@ -46,7 +46,7 @@ impl Shard {
 #[test]
 fn a_step_is_refused_if_and_only_if_its_arguments_are_wrong_whatever_the_data() {
     let (mut runner, generator, mut refused) = (StepRunner::default(), generator(3), 0);
-    for seed in 0..300 {
+    for seed in 0..400 {
         let (mut shard, rng) = (Shard::new(seed), &mut StdRng::seed_from_u64(seed));
         for _ in 0..1000 {
             let words = generator.command(rng);

@@ -356,17 +356,25 @@ fn a_chain_that_was_paid_back_keeps_its_holds_until_the_closing_is_committed() {
 #[test]
 fn the_memory_that_a_step_will_take_is_kept_for_it() {
     let mut bank = Bank::new();
-    let storing = format!("debit b 30;incr c;set a {}", "x".repeat(12_000_000));
-    bank.rig.worker.limit_memory(Some(8 << 20));
-    assert_error(bank.chain(&storing), "OOM");
-    let mut bank = Bank::new();
-    bank.rig.worker.limit_memory(Some(32 << 20));
+    let addition = large_addition(400_000);
+    bank.call(&addition);
+    let (bytes, storing) =
+        (bank.shard(LAST).store.memory_bytes(), format!("debit b 30;incr c;{addition}"));
+    let limited = |limit| {
+        let mut bank = Bank::new();
+        bank.rig.worker.limit_memory(Some(limit));
+        bank
+    };
+    assert_error(limited(bytes * 2 / 3).chain(&storing), "OOM");
+    let mut bank = limited(bytes * 5 / 3);
     bank.stall(&storing);
-    assert_error(bank.call("setrange {c}other 12000000 x"), "OOM");
+    assert_error(bank.call(&format!("setrange {{c}}other {bytes} x")), "OOM");
     bank.rig.worker.limit_memory(Some(0));
-    bank.pass_ms(5);
+    // So long a chain throttles a full worker until its record is committed.
+    bank.commit();
+    (0..3).for_each(|_| bank.pass_ms(200));
     assert_whole(bank.closed.pop());
-    assert!(bank.shard(LAST).memory_bytes() < 16 << 20);
+    assert_eq!(bank.shard(LAST).reserved_bytes(), 0);
 }
 
 /// Otherwise a cut could keep the pay-back and lose the failure, and the condition might then hold.

@@ -39,7 +39,8 @@ fn a_chain_that_would_add_more_than_the_disk_has_room_for_does_not_begin() {
     assert!(bench.set(1, 0, 2048 * KIB));
     bench.disk.set_capacity(Some(16 * MIB));
     bench.wait(2);
-    bench.begin_chain(&format!("incr b;set a {}", "x".repeat(16_000_000)));
+    bench.begin_chain(&format!("incr b;{}", large_addition(600_000)));
     bench.wait(1);
+    assert_eq!(bench.rig.worker.cx.shards.get(SHARD).unwrap().chain_counts().unfinished, 1);
     assert_eq!(bench.keys(), [0, 1]);
 }
