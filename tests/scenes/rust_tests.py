@@ -68,7 +68,7 @@ def scenes() -> Iterator[Scene]:
                 read_verdict=read_fault_run if phase is Phase.FAULTS else read_verdict,
                 seconds=seconds,
                 directory=crate,
-                variables={"CARGO_MANIFEST_DIR": str(crate)},
+                variables={"CARGO_MANIFEST_DIR": str(crate), "RUST_BACKTRACE": "0"},
             )
 
 
