@@ -267,6 +267,12 @@ impl Holds {
         }
     }
 
+    /// Whether an ordinary write is next at the key with this id.
+    pub fn is_write_next(&mut self, id: u64, now: WallTime) -> bool {
+        self.sweep(now);
+        self.next.get(&id).is_some_and(|next| next.chain.is_none())
+    }
+
     /// Says that a chain which once waited for this key is over.
     pub fn stop_waiting(&mut self, chain: Seniority, id: u64) {
         if self.next.get(&id).is_some_and(|next| next.chain == Some(chain)) {

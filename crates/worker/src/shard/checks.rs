@@ -34,6 +34,8 @@ struct Reservation {
     opened_at: WallTime,
     /// The keys at which the chain may be next.
     awaited: Vec<u64>,
+    /// The key at which its latest check was turned away.
+    turned_away_at: Option<u64>,
 }
 
 #[derive(Default)]
@@ -90,6 +92,10 @@ impl Shard {
         // It has come late, on a link that its sender has given up.
         if self.reservations.by_chain.get(&(home, chain)).is_some_and(|kept| round < kept.round) {
             return StepResult::Later;
+        }
+        if !has_begun && let Some(key) = self.key_kept_for_a_write((home, chain), now.wall) {
+            reached("chains: one waits for a write with no rehearsal");
+            return StepResult::Contended(key);
         }
         let is_final = budget.allows_long();
         if Budget::is_long_to_read(commands.len()) && !is_final {
@@ -157,7 +163,8 @@ impl Shard {
             let kept = self.reservations.by_chain.entry((home, chain)).or_default();
             (kept.round, kept.opened_at, kept.is_old) = (round, opened_at, false);
             let asker = ((opened_at, home, chain), has_begun);
-            if let Err(key) = self.store.holds().add(&hold, asker, now.wall) {
+            kept.turned_away_at = self.store.holds().add(&hold, asker, now.wall).err();
+            if let Some(key) = kept.turned_away_at {
                 reached("chains: one waits for a key");
                 kept.awaited.extend((!kept.awaited.contains(&key)).then_some(key));
                 return StepResult::Contended(key);
@@ -171,6 +178,20 @@ impl Shard {
             self.reservations.bytes += kept.bytes;
         }
         StepResult::Checked(version, findings)
+    }
+
+    /// The key at which this chain was last turned away, if a write is still next there.
+    ///
+    /// Each key's first waiting chain asks again every few milliseconds. Behind a write of hundreds of
+    /// keys, their rehearsals would take the time of the very chains that the write waits for.
+    fn key_kept_for_a_write(
+        &mut self,
+        chain: (ShardId, ChainNumber),
+        now: WallTime,
+    ) -> Option<u64> {
+        let key = self.reservations.by_chain.get(&chain)?.turned_away_at?;
+        let is_kept = self.store.holds().is_write_next(key, now);
+        (is_kept && !planted("chains: rehearse behind a waiting write")).then_some(key)
     }
 
     /// What the chains that have passed their checks here may yet add.

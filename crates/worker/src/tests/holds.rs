@@ -401,6 +401,28 @@ fn a_pay_back_depends_on_the_condition_that_failed() {
     }
 }
 
+/// How many times three waiting chains are rehearsed in 100 ms, behind a write that itself waits.
+fn rehearsals_behind_a_write(bug: Option<&'static str>) -> u64 {
+    let (mut bank, write) = (Bank::new(), "mset {c}1 1 {c}2 x {c}3 1 {c}4 1");
+    bank.stall("debit b 30;incr {c}2;incr a");
+    bank.rig.worker.cx.config.tuning.max_uncommitted_bytes = 30_000;
+    assert_eq!(bank.call(write), None);
+    let (_, paths) = probe::observe(bug, || {
+        for key in ["{c}1", "{c}3", "{c}4"] {
+            assert_eq!(bank.chain(&format!("debit b 1;sadd {key} m")), None);
+        }
+        (0..20).for_each(|_| bank.pass_ms(5));
+    });
+    paths["chains: one waits for a key"]
+}
+
+#[test]
+fn a_chain_is_rehearsed_only_once_while_a_write_is_next_at_its_key() {
+    assert_eq!(rehearsals_behind_a_write(None), 3);
+    let without_fix = rehearsals_behind_a_write(Some("chains: rehearse behind a waiting write"));
+    assert!(!cfg!(debug_assertions) || without_fix > 60, "{without_fix}");
+}
+
 #[test]
 fn a_write_that_waits_is_next_at_all_its_keys_until_it_has_run() {
     let script = "redis.call('set',KEYS[1],'x')redis.call('set',KEYS[2],'x')\
