@@ -8,10 +8,8 @@ Promise: P37, P38; P67, since docs/clients.md lists no such limit.
 
 Trigger: plain use by a client that speaks TLS 1.2 with AES-GCM. A connection that gets 20,000 replies a second meets it every 14 minutes, and one that gets 200 every day.
 
-It needs redis-py, and ten minutes or more: large reads use up the records first.
-
 **Cause.** Rustls stops at 2^24 records for those ciphers, and TLS 1.2 cannot change keys. It sends close_notify in place of the record, though `write` took it. crates/runtime/src/stream.rs accepts such ciphers, and nothing counts records.
 
 **Fix.** Under TLS 1.2 the server prefers ChaCha20, which has no such limit. A client that has only AES-GCM goes on past it. [410](410-tls-1-2-records.md) has the cost.
 
-**Tests.** The two in `crates/runtime/src/tls.rs`, and `B89_a_long_lived_tls_1_2_connection_is_cut_and_a_write_runs_twice.py` in `tests/bugs/cases`.
+**Tests.** The three in `crates/runtime/src/tls.rs`, and [for the real ports](770-two-kinds-of-verdict.md#b89), `B89_a_long_lived_tls_1_2_connection_is_cut_and_a_write_runs_twice.py` in `tests/bugs/cases`.

@@ -12,4 +12,4 @@ Trigger: two copies. A machine dies, is deleted from the config, and a node with
 
 **Fix.** A copy has nowhere to go if every node that stays and is up already has one.
 
-**Test.** `D135_a_drain_never_returns_once_a_dead_node_was_replaced_by_a_new_id.py` in `tests/bugs/cases`.
+**Tests.** The story `a_drain_ends_though_a_dead_node_is_still_on_record`, and `D135_a_drain_never_returns_once_a_dead_node_was_replaced_by_a_new_id.py` in `tests/bugs/cases`.

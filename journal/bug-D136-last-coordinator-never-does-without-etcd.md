@@ -13,6 +13,6 @@ Trigger: nine machines as operations.md deploys them, so that the first three ea
 **Fix.** A worker that has had no leader for five seconds says so to every coordinator. Most of the nodes that a standby hears, and at least two, now count as most coordinators do (`coordinator/src/leaderless.rs`).
 That only lets it try a claim, which still needs most witnesses.
 
-**Test.** `D136_the_last_coordinator_never_does_without_etcd.py` in `tests/bugs/cases`. Also `nodes_agree_only_while_…`.
+**Test.** `D136_the_last_coordinator_never_does_without_etcd.py` in `tests/bugs/cases`. Also `nodes_agree_only_while_…`, and the story `the_last_coordinator_does_without_the_store_that_died_with_the_other_two`.
 
 **Cost.** A standby that is cut off together with two nodes now tries such a claim. As the cut heals, it may take the lead once for nothing.

@@ -26,6 +26,6 @@ The cases of E177, E149, E147, E146, B88 and B89 now give no verdict on a failur
 A first rule for E177 excused 0.45 s of waiting in the 6 s before the failure. A busy machine then never gave a verdict, so that much must now fall within 0.9 s.
 
 An independent reading found these cases less strict than before. A process that waits behind its own threads counts as stalled, so on a single core four of them excused their real bug. With two or three cores they caught it.
-So a stall now excuses at most 100 of the 400 writes in E177 and E149, which on 0.2.0 lose 131 or more.
+So a stall now excuses at most 100 of the 400 writes in E177 and E149, which on 0.2.0 lose 131 or more. All these excuses [have since gone](770-two-kinds-of-verdict.md).
 
 **Test.** `each_oversized_write_of_a_moving_pipeline_has_its_whole_time`, in the gateway's `plain.rs`. The two after it guard against a fix that goes too far.

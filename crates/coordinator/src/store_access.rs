@@ -140,7 +140,8 @@ impl Coordinator {
 
     pub(super) fn do_others_lack_a_leader(&self, now: Time) -> bool {
         self.leaderless.do_colleagues_agree(now, self.config.site.coordinators.len())
-            || self.leaderless.do_nodes_agree(now, &self.nodes_in_touch(now))
+            || (self.leaderless.do_nodes_agree(now, &self.nodes_in_touch(now))
+                && !planted("only coordinators can say that there is no leader"))
     }
 
     /// Has a standby take the store in memory, or give it up.

@@ -287,14 +287,24 @@ mod tests {
         assert_eq!(server.negotiated_cipher_suite().unwrap().suite(), CHACHA);
     }
 
-    #[test]
-    fn tls_1_2_with_aes_is_not_cut_for_its_count_of_records() {
-        let mut server = accept_tls_1_2(&[AES]);
+    /// Rustls would end the connection with an alert, whose length is not that of these records.
+    fn assert_outlasts_the_record_limit(suite: CipherSuite) {
+        let mut server = accept_tls_1_2(&[suite]);
         let mut send = || {
             server.writer().write_all(b"x").unwrap();
             server.write_tls(&mut io::sink()).unwrap()
         };
         let record_bytes = send();
         (0..1 << 24).for_each(|record| assert_eq!(send(), record_bytes, "record {record}"));
+    }
+
+    #[test]
+    fn tls_1_2_with_aes_is_not_cut_for_its_count_of_records() {
+        assert_outlasts_the_record_limit(AES);
+    }
+
+    #[test]
+    fn tls_1_2_with_chacha_is_not_cut_for_its_count_of_records() {
+        assert_outlasts_the_record_limit(CHACHA);
     }
 }

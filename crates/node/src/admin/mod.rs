@@ -16,6 +16,7 @@ use std::{io, thread};
 pub use coordinators::is_last_coordinator;
 pub use report::{Report, runs};
 use tidemark_dpr::NodeId;
+use tidemark_dpr::probe::planted;
 use tidemark_proto::problems::{
     IS_A_STANDBY, last_witness, still_a_witness, why_no_only_witness, why_no_taker,
 };
@@ -263,7 +264,8 @@ pub fn is_needed_as_witness(status: &ClusterStatus, node: NodeId) -> bool {
 pub fn is_spare_copy(status: &ClusterStatus, shard: &ShardStatus, node: NodeId) -> bool {
     let is_staying = |other: &NodeId| !status.draining.contains(other);
     let staying = || status.workers.iter().filter(|it| is_staying(&it.worker.node));
-    let up: BTreeSet<_> = staying().filter(|it| it.is_up).map(|it| it.worker.node).collect();
+    let up = staying().filter(|it| it.is_up || planted("a drain waits for a dead node"));
+    let up: BTreeSet<_> = up.map(|it| it.worker.node).collect();
     // A replacement that is still being filled is among the copies too, so that alone says nothing.
     let has_nowhere_to_go = up.len() < status.settings.full_copies()
         && up.iter().all(|other| shard.placement.copies.contains(other));

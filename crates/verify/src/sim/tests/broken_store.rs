@@ -90,6 +90,28 @@ fn the_witnesses_alone_carry_the_cluster_until_a_broken_store_works_again() {
     guards_against("never lead without the store", lose_the_store_to_an_old_disk);
 }
 
+/// The first three machines each run a coordinator and a member of the store, so the second loss breaks that.
+#[test]
+fn the_last_coordinator_does_without_the_store_that_died_with_the_other_two() {
+    guards_against("only coordinators can say that there is no leader", |seed| {
+        let world = &mut cluster_with(seed, 9, 2, 3, |shape| shape.max_think_us = 400_000);
+        allow_rollbacks(world);
+        world.power_off(0);
+        super::zones::within(world, 40_000, "the first loss is mended", |world| {
+            let mut shards = status(world).shards.iter();
+            shards.all(|it| it.problem.is_none() && !it.placement.copies.contains(&NodeId(0)))
+        })?;
+        world.power_off(1);
+        world.env.network.cuts.extend((0..9).map(|host| (host, STORE_HOST)));
+        play(world, 20_000);
+        if status(world).leader != NodeId(2) || !commits_steadily(world) {
+            return Err("nothing commits, though seven of nine nodes are up".into());
+        }
+        [0, 1].into_iter().for_each(|host| world.boot(host));
+        end(world)
+    });
+}
+
 #[test]
 fn a_standby_leaves_alone_a_leader_that_its_half_of_a_split_store_does_not_show() {
     for seed in 0..3 {

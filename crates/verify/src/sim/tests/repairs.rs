@@ -272,6 +272,28 @@ fn a_drained_nodes_copy_is_not_called_spare_while_its_replacement_is_being_fille
     finish(world).unwrap();
 }
 
+/// Three nodes are left, so the drained one keeps a copy of every shard.
+#[test]
+fn a_drain_ends_though_a_dead_node_is_still_on_record() {
+    super::long_jobs::guards_against("a drain waits for a dead node", |seed| {
+        let (world, node) = (&mut cluster(seed, 4, 2, 1), NodeId(1));
+        allow_rollbacks(world);
+        world.power_off(3);
+        play(world, 8000);
+        world.env.draining = Some(node);
+        super::zones::within(world, 40_000, "it has only spare copies", |world| {
+            let status = status(world);
+            let mut held = status.shards.iter().filter(|it| it.placement.copies.contains(&node));
+            status.draining.contains(&node) && held.all(|it| is_spare_copy(status, it, node))
+        })?;
+        world.boot(3);
+        world.env.draining = None;
+        await_health(world)?;
+        world.env.history.faults[0].ended = world.env.now;
+        finish(world).map(drop)
+    });
+}
+
 const DRAINED: NodeId = NodeId(1);
 
 fn with_a_drained_node(seed: u64) -> World {
