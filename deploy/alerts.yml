@@ -110,8 +110,15 @@ groups:
           summary: One commit in a hundred takes over 250 ms.
 
       - alert: TidemarkSlowReplies
-        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_reply_seconds_bucket[5m]))) > 0.005
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_reply_seconds_bucket[5m]))) > 0.1
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: One reply in a hundred takes over 5 ms.
+          summary: One reply in a hundred takes over 100 ms, with any wait for its commit.
+
+      - alert: TidemarkSlowWorkers
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_execute_seconds_bucket[5m]))) > 0.005
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: One request in a hundred takes over 5 ms to be answered from memory.

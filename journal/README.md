@@ -309,6 +309,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 570 | [Why one copy cannot hide a stalled disk](570-why-one-copy-cannot-hide-a-stall.md) |
 | 720 | [A wait with no token never speaks for an answer from memory](720-a-wait-never-speaks-for-memory.md) |
 | 760 | [A chain takes only simple steps](760-simple-steps.md) |
+| 750 | [A figure is true, or it is left out](750-true-figures.md) |
+| 751 | [One verdict on health, and `/ready`](751-one-verdict-on-health.md) |
 
 ## Bugs
 
@@ -1042,3 +1044,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | E161 | [A token expires while its own blocking command waits](bug-E161-token-expires-while-its-command-waits.md) |
 | E162 | [In a stall, a Python batch takes its timeout once for every 300 calls](bug-E162-python-batch-takes-its-timeout-for-each-burst.md) |
 | E202 | [`status` and `/health` speak for another cluster](bug-E202-status-speaks-for-another-cluster.md) |
+| B185 | [`INFO` shows an empty server](bug-B185-info-shows-an-empty-server.md) |
+| B186 | [`CLIENT LIST` makes up each connection's age and state](bug-B186-client-list-makes-up-states.md) |
+| B187 | [The histogram of replies leaves out the wait for the commit](bug-B187-reply-histogram-leaves-out-the-commit.md) |
+| B188 | [The page and `/health` pass over a dead node](bug-B188-health-passes-over-a-dead-node.md) |
+| B189 | [The page gives false figures in an outage](bug-B189-the-page-in-an-outage.md) |
+| D235 | [No probe tells a load balancer that a node is cut off](bug-D235-no-probe-for-a-cut-off-node.md) |

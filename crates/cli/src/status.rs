@@ -116,13 +116,14 @@ pub fn headline(report: &Report) -> String {
     let states = || status.shards.iter().filter_map(|shard| shard.state.as_ref());
     let total = |of: fn(&ShardState) -> u64| states().map(of).sum::<u64>();
     let draining: String = status.draining.iter().map(|n| format!(", node {n} drains")).collect();
+    let serving = status.shards.iter().filter(|shard| shard.serves()).count();
+    let keys = status.keys.map_or("an unknown number of".into(), |keys| keys.to_string());
+    let scope = if serving == status.shards.len() { "" } else { "the loaded shards have " };
     format!(
-        "{health}: {} of {} shards serve, world-line {}{draining}\n\
-         {} keys, {} in memory ({} of it receipts), {} on disk, {} uncommitted",
-        status.shards.iter().filter(|shard| shard.serves()).count(),
+        "{health}: {serving} of {} shards serve, world-line {}{draining}\n\
+         {keys} keys, {scope}{} in memory ({} of it receipts), {} on disk, {} uncommitted",
         status.shards.len(),
         status.worldline,
-        total(|state| state.keys),
         ByteSize(total(|state| state.memory_bytes)),
         ByteSize(total(|state| state.receipt_bytes)),
         ByteSize(total(|state| state.disk_bytes)),

@@ -6,6 +6,7 @@ use tidemark_command::chain;
 use tidemark_dpr::{Now, Session, Stamp, Time};
 use tidemark_proto::{MAX_REQUEST_BYTES, ReplyLimit};
 
+use super::meter::Delivery;
 use super::table::{Goal, Key, Kind, Run, Until};
 use super::{Call, Core, Failure, Lent, Mode, OnDeferral, Returned};
 
@@ -47,6 +48,13 @@ impl<T> Core<T> {
         tag: T,
     ) {
         self.start(now, session.into(), call, (limit, on_deferral), None, tag);
+    }
+
+    /// For the metrics: the caller will keep the reply to the request that it has just submitted until
+    /// that is committed.
+    #[inline]
+    pub fn note_withheld(&mut self) {
+        self.meter.note_withheld();
     }
 
     /// Sends a request again, with a new limit and deadline.
@@ -112,8 +120,7 @@ impl<T> Core<T> {
             Mode::Token { stamp, made_in } => (Kind::Token, stamp, made_in),
             Mode::Retry { stamp } => (Kind::Retry, stamp, session.worldline()),
         };
-        // A retry's or a chain's reply waits for its commit, so it would say nothing about replies.
-        let is_timed = kind != Kind::Retry && !is_chain && self.meter.picks();
+        let is_timed = self.meter.picks();
         let (ticket, held) = (None, None);
         let asks_last_change = mode == Mode::Read;
         let run = Run {
@@ -138,7 +145,9 @@ impl<T> Core<T> {
         };
         let key = self.admit(now.time, lent, Goal::Run(run), commands, deadline, tag);
         if is_timed {
-            self.meter.start(now.time, key);
+            let awaits_commit = kind == Kind::Retry || is_chain;
+            let delivery = if awaits_commit { Delivery::WithCommit } else { Delivery::AtOnce };
+            self.meter.start(now.time, key, delivery);
         }
         self.begin(now.time, key);
     }

@@ -114,6 +114,7 @@ impl<T> Core<T> {
                     let news = self.subscription.follow(clocks, feed, &mut self.links)?;
                     self.handle_news(now, news);
                 }
+                WorkerToClient::Figures(figures) => self.figures = Some((now, figures)),
                 WorkerToClient::Confirmed(number) => {
                     // The worker has just heard from a coordinator, so it can pass these on.
                     if let Some(readings) = self.meter.poll_report(now) {

@@ -63,7 +63,9 @@ use table::{Key, Table, Until};
 use tidemark_dpr::{
     ClientId, NodeId, Now, RanAt, Rollback, Session, SessionId, ShardId, Stamp, Time,
 };
-use tidemark_proto::{Links, NameDigest, Point, Release, RestoreId, TrustedToWorker, View};
+use tidemark_proto::{
+    Figures, Links, NameDigest, Point, Release, RestoreId, TrustedToWorker, View,
+};
 pub use token_age::TokenAge;
 use waiters::Waiters;
 
@@ -107,6 +109,7 @@ pub struct Core<T> {
     latest: Time,
     refusal: Option<String>,
     meter: Meter,
+    figures: Option<(Time, Figures)>,
     waiters: Waiters,
     listener: Listener,
     posted: Posted,
@@ -144,6 +147,7 @@ impl<T> Core<T> {
             latest: Time(0),
             refusal: None,
             meter: Meter::default(),
+            figures: None,
             waiters: Waiters::default(),
             listener: Listener::default(),
             posted: Posted::default(),
@@ -222,6 +226,11 @@ impl<T> Core<T> {
     #[inline]
     pub fn view(&self) -> Option<&View> {
         self.subscription.view.as_ref()
+    }
+
+    /// The cluster's keys and memory, and when it heard of them. Only a peer is told.
+    pub fn figures(&self) -> Option<&(Time, Figures)> {
+        self.figures.as_ref()
     }
 
     /// The worker that serves a shard in that view, if any does.

@@ -26,6 +26,37 @@ struct Sample {
     since: Time,
     /// How many requests it stands for.
     weight: u32,
+    delivery: Delivery,
+}
+
+/// When the sender of a request gets its reply.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Delivery {
+    /// When the shard answers from memory.
+    AtOnce,
+    /// When the shard answers, which it does only after the commit.
+    WithCommit,
+    /// The caller keeps the shard's answer until that is committed.
+    Withheld,
+}
+
+/// A timed request that has been answered, and is not yet committed.
+struct Uncommitted {
+    at: RanAt,
+    sample: Sample,
+    answered_at: Time,
+    /// When a caller that withholds the reply gives up.
+    deadline: Option<Time>,
+}
+
+impl Uncommitted {
+    /// It has been committed or lost.
+    fn end(&self, now: Time, readings: &mut Readings) {
+        if self.sample.delivery == Delivery::Withheld {
+            let end = self.deadline.map_or(now, |due| now.min(due.max(self.answered_at)));
+            readings.reply.observe(end - self.sample.since, self.sample.weight);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -39,7 +70,9 @@ pub struct Meter {
     samples: u32,
     /// By the index of their keys.
     awaiting_reply: BTreeMap<usize, Sample>,
-    awaiting_commit: Vec<(RanAt, Sample)>,
+    /// That index, if the latest request is timed.
+    latest_timed: Option<usize>,
+    awaiting_commit: Vec<Uncommitted>,
     /// Every answer that is counted here was given in this world-line.
     worldline: WorldLine,
     /// By shard, the version of its latest answer, and how many operations it has answered in it.
@@ -58,26 +91,36 @@ impl Meter {
     #[inline]
     pub fn picks(&mut self) -> bool {
         let is_due = self.countdown == 0;
+        self.latest_timed = None;
         self.countdown = if is_due { self.gap } else { self.countdown - 1 };
         is_due
     }
 
     #[cold]
-    pub fn start(&mut self, now: Time, key: Key) {
-        let sample = self.sample(now);
+    pub fn start(&mut self, now: Time, key: Key, delivery: Delivery) {
+        let sample = Sample { delivery, ..self.sample(now) };
         self.awaiting_reply.insert(key.index(), sample);
+        self.latest_timed = Some(key.index());
+    }
+
+    /// The caller will keep the reply to the latest request until it is committed.
+    #[inline]
+    pub fn note_withheld(&mut self) {
+        let sample = self.latest_timed.and_then(|index| self.awaiting_reply.get_mut(&index));
+        if let Some(sample) = sample.filter(|it| it.delivery == Delivery::AtOnce) {
+            sample.delivery = Delivery::Withheld;
+        }
     }
 
     /// Times a request that was answered in the turn in which it came.
     #[cold]
     pub fn time_direct(&mut self, now: Time, at: RanAt) {
         let sample = self.sample(now);
-        self.readings.reply.observe(Duration::ZERO, sample.weight);
-        self.awaiting_commit.push((at, sample));
+        self.note_answer(now, sample, Some(at), None);
     }
 
     fn sample(&mut self, now: Time) -> Sample {
-        let sample = Sample { since: now, weight: self.gap + 1 };
+        let sample = Sample { since: now, weight: self.gap + 1, delivery: Delivery::AtOnce };
         self.samples += 1;
         if self.samples == 2 * SAMPLES_PER_REPORT {
             (self.samples, self.gap) = (SAMPLES_PER_REPORT, 2 * self.gap + 2);
@@ -87,10 +130,27 @@ impl Meter {
 
     /// A timed request has its result. `at` is where it ran, if it did.
     #[cold]
-    pub fn finish(&mut self, now: Time, key: Key, at: Option<RanAt>) {
+    pub fn finish(&mut self, now: Time, key: Key, at: Option<RanAt>, deadline: Option<Time>) {
         let sample = self.awaiting_reply.remove(&key.index()).expect("it was started");
-        self.readings.reply.observe(now - sample.since, sample.weight);
-        self.awaiting_commit.extend(at.map(|at| (at, Sample { since: now, ..sample })));
+        self.note_answer(now, sample, at, deadline);
+    }
+
+    fn note_answer(
+        &mut self,
+        now: Time,
+        sample: Sample,
+        at: Option<RanAt>,
+        deadline: Option<Time>,
+    ) {
+        let Sample { since, weight, delivery } = sample;
+        if delivery != Delivery::Withheld || at.is_none() {
+            self.readings.reply.observe(now - since, weight);
+        }
+        if delivery != Delivery::WithCommit {
+            self.readings.execute.observe(now - since, weight);
+            let uncommitted = |at| Uncommitted { at, sample, answered_at: now, deadline };
+            self.awaiting_commit.extend(at.map(uncommitted));
+        }
     }
 
     #[inline(always)]
@@ -124,7 +184,7 @@ impl Meter {
                 let lost = self.lost_in(recovery, mirrored);
                 self.lost.extend((lost != Lost::default()).then_some((self.worldline, lost)));
             }
-            self.awaiting_commit.clear();
+            self.awaiting_commit.drain(..).for_each(|lost| lost.end(now, &mut self.readings));
             self.earlier.clear();
             self.latest.clear();
             self.worldline = frontier.worldline;
@@ -134,9 +194,9 @@ impl Meter {
 
     fn commit(&mut self, now: Time, cut: &Cut) {
         self.earlier.retain(|(at, _)| !cut.covers(at.shard, at.version));
-        let is_committed = |(at, _): &mut (RanAt, Sample)| at.is_in(cut);
-        for (_, sample) in self.awaiting_commit.extract_if(.., is_committed) {
-            self.readings.commit.observe(now - sample.since, sample.weight);
+        for it in self.awaiting_commit.extract_if(.., |it| it.at.is_in(cut)) {
+            self.readings.commit.observe(now - it.answered_at, it.sample.weight);
+            it.end(now, &mut self.readings);
         }
     }
 

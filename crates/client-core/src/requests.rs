@@ -633,7 +633,7 @@ impl<T> Core<T> {
                 self.lanes[run.shard.index()].give_back(ticket);
             }
             if run.is_timed {
-                self.meter.finish(self.latest, key, at);
+                self.meter.finish(self.latest, key, at, *deadline);
             }
         }
     }

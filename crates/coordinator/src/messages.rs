@@ -4,7 +4,7 @@ use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Now, Time};
 use tidemark_proto::{
     Bundle, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, Encoded, Link,
-    NodeToCoordinator, OperatorToCoordinator, Probe, Risk,
+    NameDigest, NamedQuestion, NodeToCoordinator, OperatorToCoordinator, Probe, Risk,
 };
 
 use crate::{Coordinator, Role, wrong_disk};
@@ -16,6 +16,10 @@ impl Coordinator {
         } else if let Some(message) = message.decode() {
             self.handle_colleague(now.time, message);
         } else if let Some(message) = message.decode() {
+            self.handle_operator(now.time, link, message);
+        } else if let Some(NamedQuestion(name, message)) = message.decode()
+            && name == NameDigest::of(&self.config.site.cluster_name)
+        {
             self.handle_operator(now.time, link, message);
         } else if let Some(probe) = message.decode::<Probe>() {
             self.links.send(link, &probe);

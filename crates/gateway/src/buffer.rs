@@ -33,6 +33,12 @@ impl Buffer {
         }
     }
 
+    /// How much can be appended without allocating.
+    #[inline]
+    pub fn free_bytes(&self) -> usize {
+        self.bytes.capacity() - self.bytes.len()
+    }
+
     #[inline]
     pub fn held_bytes(&self) -> usize {
         self.bytes.capacity()

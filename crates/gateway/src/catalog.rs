@@ -1,17 +1,15 @@
 //! The commands that the gateway knows itself, and how it describes them and the cluster to tools.
 
-use std::fmt::Write;
-use std::sync::atomic::Ordering::Relaxed;
-
 use tidemark_command::reply::Item;
 use tidemark_command::{CommandError, Database, SPECS, Spec, TopicKind};
 
 use super::chain::is_whole_word;
 use super::data::encode;
+use super::info::figures;
 use super::keyword::{Keyword, integer};
 use super::refusal::Refusal;
 use super::resp::Writer;
-use super::settings::{EVENTS, FIXED, PUBLISHED_EVENTS, tuning};
+use super::settings::{EVENTS, FIXED, PUBLISHED_EVENTS};
 use super::turn::Turn;
 
 /// The release whose replies we give. Libraries choose their dialect by it.
@@ -336,42 +334,6 @@ pub fn mode(is_cluster: bool) -> &'static str {
     if is_cluster { "cluster" } else { "standalone" }
 }
 
-pub fn info(reply: &mut Writer, turn: &Turn, is_cluster: bool, wanted: &[&[u8]]) {
-    let server = format!(
-        "redis_version:{REDIS_VERSION}\r\nredis_mode:{}\r\ntidemark_version:{}",
-        mode(is_cluster),
-        env!("CARGO_PKG_VERSION")
-    );
-    let tidemark = turn.core.view().map_or("has_view:0".to_owned(), |view| {
-        let (settings, frontier) = (&view.settings, &view.frontier);
-        format!(
-            "has_view:1\r\nworldline:{}\r\nshards:{}\r\ncopies:{}\r\nnodes:{}\r\nworkers:{}",
-            frontier.worldline,
-            settings.shards,
-            settings.copies,
-            view.layout.nodes.len(),
-            view.layout.members().count(),
-        )
-    });
-    let clients = format!("blocked_clients:{}", turn.shared.blocked_clients.load(Relaxed));
-    let sections = [
-        ("Server", server.as_str()),
-        ("Clients", clients.as_str()),
-        ("Persistence", "loading:0"),
-        ("Replication", "role:master\r\nconnected_slaves:0"),
-        ("Cluster", if is_cluster { "cluster_enabled:1" } else { "cluster_enabled:0" }),
-        ("Tidemark", tidemark.as_str()),
-    ];
-    let is_asked = |name: &str| wanted.iter().any(|arg| arg.eq_ignore_ascii_case(name.as_bytes()));
-    let wants_all = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(is_asked);
-    let mut text = String::new();
-    for (name, lines) in sections.into_iter().filter(|(name, _)| wants_all || is_asked(name)) {
-        let gap = if text.is_empty() { "" } else { "\r\n" };
-        write!(text, "{gap}# {name}\r\n{lines}\r\n").expect("a String takes every write");
-    }
-    reply.text(&text);
-}
-
 /// A pattern is a whole name, or the start of one and a `*`.
 pub fn config(reply: &mut Writer, turn: &Turn, patterns: &[&[u8]]) {
     let mut settings = FIXED.map(|(name, value)| (name, value.to_owned())).to_vec();
@@ -387,8 +349,9 @@ pub fn config(reply: &mut Writer, turn: &Turn, patterns: &[&[u8]]) {
         settings.push(("max-loss-ms", view.settings.max_loss.as_millis().to_string()));
         settings.push(("session-ttl", view.settings.session_ttl.as_secs().to_string()));
     }
-    let tuning: Vec<_> = tuning().collect();
-    settings.extend(tuning.iter().map(|(name, value)| (name.as_str(), value.clone())));
+    if let Some(memory) = figures(turn).and_then(|figures| figures.memory) {
+        settings.push(("maxmemory", memory.limit_bytes.unwrap_or(0).to_string()));
+    }
     let matches = |name: &[u8], pattern: &[u8]| match pattern.strip_suffix(b"*") {
         Some(start) => name.get(..start.len()).is_some_and(|name| name.eq_ignore_ascii_case(start)),
         None => name.eq_ignore_ascii_case(pattern),

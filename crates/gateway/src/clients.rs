@@ -4,14 +4,14 @@
 //! those may use any gateway. So a named connection is also [posted](tidemark_proto::Posting), and the
 //! list has the other processes' too. It does not on a cluster port, where clients ask every master.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Mutex, MutexGuard};
+use std::collections::BTreeSet;
 
 use tidemark_client_core::CLIENTS_SHARD;
 use tidemark_command::reply::Item;
 use tidemark_proto::{Posting, PostingId};
 
 use super::catalog::Verb;
+use super::client_lines::{Description, NO_SUBSCRIPTIONS, State, StateWriter};
 use super::cluster::Library;
 use super::conversation::Conversation;
 use super::keyword::{Keyword, integer};
@@ -20,21 +20,14 @@ use super::turn::{Step, Turn};
 
 const MAX_NAME_BYTES: usize = 1024;
 
-/// A line for each of a process's connections, by its id.
-#[derive(Default)]
-pub struct ClientLines(Mutex<BTreeMap<u64, String>>);
-
-impl ClientLines {
-    pub fn get(&self) -> MutexGuard<'_, BTreeMap<u64, String>> {
-        self.0.lock().expect("no thread panics while it holds the lines")
-    }
-}
-
 /// One connection's part.
 #[derive(Default)]
 pub struct Listing {
     /// Unset by any command that may change its line.
     pub is_current: bool,
+    pub state: StateWriter,
+    /// How much input it had as its turn began, and how much room for more.
+    pub input_bytes: (usize, usize),
     pub posting: Option<PostingId>,
     /// The list that its next command waits for.
     awaited: Option<u64>,
@@ -67,7 +60,7 @@ impl Conversation {
                 self.reply().ok();
             }
             (b"INFO", []) => {
-                let line = self.line();
+                let line = self.own_line(turn);
                 self.reply().text(&line);
             }
             (b"LIST", filter) => return self.list_clients(turn, filter),
@@ -107,36 +100,55 @@ impl Conversation {
         }
     }
 
-    fn line(&self) -> String {
+    fn description(&self) -> Description {
         let Conversation { client_id, peer, database, .. } = self;
         let (name, user) = (self.client_name.as_deref().unwrap_or_default(), self.user_name());
         let [sub, psub, ssub] = self.subscriber.as_ref().map_or([0; 3], |it| it.counts);
-        let (flags, resp) = (if sub + psub + ssub > 0 { 'P' } else { 'N' }, self.protocol as u8);
+        let resp = self.protocol as u8;
+        Description {
+            before: format!("id={client_id} addr={peer} name={name}"),
+            after: format!(
+                "db={database} sub={sub} psub={psub} ssub={ssub} user={user} resp={resp}"
+            ),
+        }
+    }
+
+    /// For `CLIENT INFO`. Only a connection itself knows its buffers, and redis-py insists on them.
+    /// Its arguments stay in the input, and its replies are in no list.
+    fn own_line(&mut self, turn: &Turn) -> String {
+        self.listing.state.write(State::new(turn.now.time, None, false));
+        let ((input, free), held) = (self.listing.input_bytes, self.holdings());
+        let (output, replies) = (self.output.bytes().len(), held.replies);
+        let total = input + free + held.input + held.running + replies;
+        let line = self.listing.state.line(self.description()).text(turn.now.time);
         format!(
-            "id={client_id} addr={peer} name={name} age=0 idle=0 flags={flags} db={database} \
-             sub={sub} psub={psub} ssub={ssub} multi=-1 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0 \
-             tot-mem=0 user={user} resp={resp}\n"
+            "{} qbuf={input} qbuf-free={free} argv-mem=0 obl={output} oll=0 omem={replies} \
+             tot-mem={total}\n",
+            line.trim_end()
         )
     }
 
     #[cold]
     pub fn update_listing(&mut self, turn: &mut Turn) {
         self.listing.is_current = true;
-        let line = self.line();
-        if turn.shared.clients.get().insert(self.client_id, line.clone()).as_ref() != Some(&line) {
+        let description = self.description();
+        let line = self.listing.state.line(description.clone());
+        let before = turn.shared.clients.get().insert(self.client_id, line);
+        if before.is_none_or(|line| line.description != description) {
             self.listing
                 .posting
                 .take()
                 .into_iter()
                 .for_each(|id| turn.core.retract(CLIENTS_SHARD, id));
             if self.client_name.is_some() {
-                self.listing.posting = Some(turn.core.post(CLIENTS_SHARD, Posting::Client(line)));
+                let posting = Posting::Client(description.alone());
+                self.listing.posting = Some(turn.core.post(CLIENTS_SHARD, posting));
             }
         }
     }
 
     fn list_clients(&mut self, turn: &mut Turn, filter: &[&[u8]]) -> Result<Step, Refusal> {
-        let wanted = wanted_fields(filter)?;
+        let wanted = Filter::parse(filter)?;
         let mut others = String::new();
         if self.cluster_client.is_none() {
             let number =
@@ -151,33 +163,49 @@ impl Conversation {
             }
         }
         self.update_listing(turn);
-        let own = turn.shared.clients.get();
-        let lines = own.values().map(String::as_str).chain(others.split_inclusive('\n'));
-        let has =
-            |line: &str, fields: &BTreeSet<String>| line.split(' ').any(|it| fields.contains(it));
-        let list: String =
-            lines.filter(|line| wanted.as_ref().is_none_or(|it| has(line, it))).collect();
+        self.listing.state.write(State::new(turn.now.time, None, false));
+        let own: String =
+            turn.shared.clients.get().values().map(|it| it.text(turn.now.time)).collect();
+        let lines = own.split_inclusive('\n').chain(others.split_inclusive('\n'));
+        let list: String = lines.filter(|line| wanted.admits(line)).collect();
         self.reply().text(&list);
         Ok(Step::Taken)
     }
 }
 
-/// A line must have one of these, if there is a filter.
-fn wanted_fields(filter: &[&[u8]]) -> Result<Option<BTreeSet<String>>, Refusal> {
-    let Some((kind, values)) = filter.split_first() else { return Ok(None) };
-    let fields = match (Keyword::of(kind).bytes(), values) {
-        (b"ID", [_, ..]) => {
-            values.iter().map(|id| Ok(format!("id={}", integer::<u64>(id)?))).collect()
+/// Which lines `CLIENT LIST` gives.
+enum Filter {
+    All,
+    /// Those that begin with one of these fields.
+    Ids(BTreeSet<String>),
+    IsSubscriber(bool),
+}
+
+impl Filter {
+    fn parse(words: &[&[u8]]) -> Result<Filter, Refusal> {
+        let Some((kind, values)) = words.split_first() else { return Ok(Filter::All) };
+        match (Keyword::of(kind).bytes(), values) {
+            (b"ID", [_, ..]) => {
+                let field = |id: &&[u8]| Ok(format!("id={}", integer::<u64>(id)?));
+                values.iter().map(field).collect::<Result<_, _>>().map(Filter::Ids)
+            }
+            (b"TYPE", [kind]) => match Keyword::of(kind).bytes() {
+                b"NORMAL" => Ok(Filter::IsSubscriber(false)),
+                b"PUBSUB" => Ok(Filter::IsSubscriber(true)),
+                b"MASTER" | b"PRIMARY" | b"REPLICA" | b"SLAVE" => Ok(Filter::Ids(BTreeSet::new())),
+                _ => Err(Refusal::other("Unknown client type")),
+            },
+            _ => Err(Refusal::syntax()),
         }
-        (b"TYPE", [kind]) => match Keyword::of(kind).bytes() {
-            b"NORMAL" => Ok(["flags=N".to_owned()].into()),
-            b"PUBSUB" => Ok(["flags=P".to_owned()].into()),
-            b"MASTER" | b"PRIMARY" | b"REPLICA" | b"SLAVE" => Ok(BTreeSet::new()),
-            _ => Err(Refusal::other("Unknown client type")),
-        },
-        _ => Err(Refusal::syntax()),
-    };
-    fields.map(Some)
+    }
+
+    fn admits(&self, line: &str) -> bool {
+        match self {
+            Filter::All => true,
+            Filter::Ids(fields) => line.split(' ').next().is_some_and(|id| fields.contains(id)),
+            Filter::IsSubscriber(is_so) => line.contains(NO_SUBSCRIPTIONS) != *is_so,
+        }
+    }
 }
 
 /// An empty name is no name.

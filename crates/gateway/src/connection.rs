@@ -22,6 +22,7 @@ pub use self::contact::Contact;
 use self::leaving::Sightings;
 use super::ConnectionId;
 use super::buffer::Buffer;
+use super::client_lines::State;
 use super::conversation::Conversation;
 use super::deadlines::Deadlines;
 use super::intake::{Intake, ShedCommands, USUAL_READ_AHEAD_BYTES};
@@ -71,6 +72,8 @@ pub struct Connection {
     is_one_pipeline: bool,
     /// When the latest input came, which is known from its first turn.
     input_at: Option<Time>,
+    /// How many commands it has taken from the input since the gateway last asked.
+    pub taken_commands: u64,
     conversation: Conversation,
 }
 
@@ -83,7 +86,8 @@ impl Connection {
         }
     }
 
-    pub fn new(conversation: Conversation, now: Time) -> Connection {
+    pub fn new(mut conversation: Conversation, now: Time) -> Connection {
+        conversation.listing.state.opened_at = now;
         Connection {
             input: Buffer::default(),
             parser: Parser::default(),
@@ -105,6 +109,7 @@ impl Connection {
             corked_until: None,
             is_one_pipeline: false,
             input_at: None,
+            taken_commands: 0,
             conversation,
         }
     }
@@ -335,6 +340,7 @@ impl Connection {
         let (now, has_sent_all) = (turn.now.time, self.unsent().is_empty());
         self.pieces.begin_turn(now);
         self.input_at.get_or_insert(now);
+        self.conversation.listing.input_bytes = (self.input.bytes().len(), self.input.free_bytes());
         (self.backlog_bytes, self.parked_until) = (turn.room.backlog_bytes, None);
         self.quiet_since = self.quiet_since.filter(|_| !has_sent_all).or(Some(now));
         if std::mem::take(&mut self.has_read_backlog) {
@@ -377,6 +383,10 @@ impl Connection {
         }
         self.renew_patience(turn);
         self.cork(turn.now.time);
+        let queued = self.conversation.transaction.as_ref().map(|it| it.queued());
+        let state =
+            State::new(self.input_at.unwrap_or(turn.now.time), queued, self.waits_for_data());
+        self.conversation.listing.state.write(state);
         self.pause_silence(turn);
     }
 

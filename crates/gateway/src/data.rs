@@ -135,6 +135,10 @@ impl Transaction {
         Transaction { chain: Some(Rules::default()), ..self }
     }
 
+    pub fn queued(&self) -> usize {
+        self.ends.len()
+    }
+
     pub fn is_chain(&self) -> bool {
         self.chain.is_some()
     }

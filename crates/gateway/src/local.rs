@@ -79,8 +79,7 @@ impl Conversation {
                 return self.data_command(turn, &[b"commandstats", b"reset"]);
             }
             (Verb::Info, sections) => {
-                let is_cluster = self.cluster_client.is_some();
-                catalog::info(&mut self.reply(), turn, is_cluster, sections);
+                self.info(turn, sections);
             }
             (Verb::Config, [get, names @ ..]) if is(get, "GET") && !names.is_empty() => {
                 catalog::config(&mut self.reply(), turn, names);

@@ -26,6 +26,7 @@ use super::cluster::Home;
 use super::connection::Connection;
 use super::conversation::Conversation;
 use super::gaps::Gaps;
+use super::info::CommandCount;
 use super::limits::Holdings;
 use super::outbox::SpareBuffers;
 use super::port::{Port, Ports};
@@ -94,6 +95,7 @@ pub struct Gateway {
     scratch: Vec<u8>,
     spare: SpareBuffers,
     shared: Arc<Shared>,
+    commands: CommandCount,
     blocked: Share,
     topics: Topics,
     starting: Share,
@@ -131,6 +133,7 @@ impl Gateway {
             scratch: Vec::new(),
             spare: SpareBuffers::default(),
             shared: Arc::default(),
+            commands: CommandCount::default(),
             blocked: Share::default(),
             topics: Topics::default(),
             starting: Share::default(),
@@ -152,7 +155,7 @@ impl Gateway {
     /// Makes it one of several threads that clients see as one server.
     #[must_use]
     pub fn sharing(self, shared: Arc<Shared>) -> Gateway {
-        Gateway { shared, ..self }
+        Gateway { commands: shared.process.add_thread(), shared, ..self }
     }
 
     pub fn handle_accept(
@@ -165,6 +168,7 @@ impl Gateway {
     ) {
         let client_id = self.config.first_client_id + self.accepted;
         self.accepted += 1;
+        self.shared.process.count_connection();
         let (session, ports) = (core.new_session(), self.config.ports);
         let mut conversation = Conversation::new(session, client_id, peer, port, ports);
         conversation.require_password(&self.config, now.time);
@@ -235,6 +239,7 @@ impl Gateway {
         core.apply_withdrawals();
         core.send_postings();
         self.send_subscriptions(now.time, core);
+        self.commands.publish();
         self.blocked.set(&self.shared.blocked_clients, core.blocked());
         self.scratch.clear();
         self.scratch.shrink_to(KEPT_SCRATCH_BYTES);
@@ -404,6 +409,7 @@ impl Gateway {
         slot.is_ready = slot.connection.run(&mut turn);
         let Turn { lacks_room, work, .. } = turn;
         let slot = self.slots[id.0].as_mut().expect("it has just run");
+        self.commands.add(std::mem::take(&mut slot.connection.taken_commands));
         if slot.is_ready {
             self.ready.push_back(id);
         }

@@ -4,34 +4,27 @@ use tidemark_command::parse_int;
 
 use super::refusal::Refusal;
 
-/// Redis's settings for how it lays values out in memory and when it calls a script slow, with its
-/// defaults. Applications tune them as they start, and no reply here depends on one. Each also has
-/// an older name, with `ziplist` for `listpack`.
-const TUNING: &[(&str, i32)] = &[
-    ("hash-max-listpack-entries", 128),
-    ("hash-max-listpack-value", 64),
-    ("list-max-listpack-size", -2),
-    ("list-compress-depth", 0),
-    ("set-max-intset-entries", 512),
-    ("zset-max-listpack-entries", 128),
-    ("zset-max-listpack-value", 64),
-    ("hll-sparse-max-bytes", 3000),
-    ("stream-node-max-bytes", 4096),
-    ("stream-node-max-entries", 100),
-    ("lua-time-limit", 5000),
-    ("busy-reply-threshold", 5000),
+/// Redis's settings for how it lays values out in memory and when it calls a script slow. Applications
+/// tune them as they start. Nothing here depends on one, so they may be set, and have no value to get.
+/// Each also has an older name, with `ziplist` for `listpack`.
+const TUNING: &[&str] = &[
+    "hash-max-listpack-entries",
+    "hash-max-listpack-value",
+    "list-max-listpack-size",
+    "list-compress-depth",
+    "set-max-intset-entries",
+    "zset-max-listpack-entries",
+    "zset-max-listpack-value",
+    "hll-sparse-max-bytes",
+    "stream-node-max-bytes",
+    "stream-node-max-entries",
+    "lua-time-limit",
+    "busy-reply-threshold",
 ];
 
 pub const EVENTS: &str = "notify-keyspace-events";
 /// Expiries, on both kinds of channel.
 pub const PUBLISHED_EVENTS: &str = "xKE";
-
-pub fn tuning() -> impl Iterator<Item = (String, String)> {
-    TUNING.iter().flat_map(|&(name, value)| {
-        let older = name.contains("listpack").then(|| name.replace("listpack", "ziplist"));
-        [name.to_owned()].into_iter().chain(older).map(move |name| (name, value.to_string()))
-    })
-}
 
 /// What is always so, and may therefore be asked for.
 pub const FIXED: [(&str, &str); 4] =
@@ -54,10 +47,14 @@ pub fn set(pairs: &[&[u8]]) -> Result<(), Refusal> {
                 let why = "the only keyspace events are expiries; ask for Ex, Kx or KEx";
                 return Err(Refusal::other(why));
             }
-        } else if !tuning().any(|(known, _)| is_named(&known)) {
+        } else if !TUNING
+            .iter()
+            .any(|it| is_named(it) || is_named(&it.replace("listpack", "ziplist")))
+        {
             let why = "CONFIG SET cannot change that; settings are in the cluster's config file";
             return Err(Refusal::other(why));
-        } else if parse_int(value).is_none() {
+        } else if parse_int(value).is_none() && !value.is_empty() {
+            // An empty one is what a script puts back if it read the setting before it changed it.
             return Err(Refusal::other("CONFIG SET needs an integer for that setting"));
         }
     }

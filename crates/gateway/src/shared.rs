@@ -3,12 +3,14 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::clients::ClientLines;
+use super::client_lines::ClientLines;
+use super::info::Process;
 use super::users::Users;
 
 #[derive(Default)]
 pub struct Shared {
     pub users: Users,
+    pub process: Process,
     pub(super) clients: ClientLines,
     /// How many connections wait in a blocking command.
     pub(super) blocked_clients: AtomicUsize,

@@ -53,10 +53,7 @@ impl Tally {
                 entries.iter().for_each(|(_, entry)| out.extend_from_slice(entry));
             }
             Tally::Calls(calls) => {
-                // No command is timed, but tools expect these fields.
-                let line = |(name, calls)| {
-                    format!("cmdstat_{name}:calls={calls},usec=0,usec_per_call=0.00\r\n")
-                };
+                let line = |(name, calls)| format!("cmdstat_{name}:calls={calls}\r\n");
                 let lines: String = calls.iter().map(line).collect();
                 Item::Bulk(format!("# Commandstats\r\n{lines}").as_bytes()).encode(out);
             }

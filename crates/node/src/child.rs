@@ -128,6 +128,9 @@ pub fn serve() -> Result<(), Failure> {
         // SAFETY: as for the tail.
         subscribe(&cluster, &credentials, unsafe { UnixStream::from_raw_fd(fd) })?;
     }
+    crate::access::SHARED
+        .process
+        .note_start(std::process::id(), tidemark_runtime::Clock::new().now().time);
     match orders.role {
         Role::Worker(index) => serve_shards(&cluster, orders, index, tail),
         Role::Coordinator => coordinate(&cluster, orders.node),

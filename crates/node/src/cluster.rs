@@ -31,6 +31,9 @@ pub struct Cluster {
     /// Known only to an operator's command.
     #[serde(skip)]
     pub(crate) roll: Roll,
+    /// Known only to the supervisor of `tidemark node`.
+    #[serde(skip)]
+    pub(crate) config_file: Option<PathBuf>,
     peer_secret: Option<String>,
     password: Option<String>,
 }
@@ -185,6 +188,7 @@ impl Cluster {
             is_local: false,
             founds_unasked: false,
             roll: Roll::default(),
+            config_file: None,
             peer_secret,
             password,
         })

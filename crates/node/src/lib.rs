@@ -132,7 +132,7 @@ impl fmt::Display for Role {
 /// Runs one node's processes until SIGINT, SIGTERM or SIGHUP. They all log to standard error.
 pub fn run(config_file: &Path, node: NodeId, founds_unasked: bool) -> Result<(), NodeError> {
     let (mut cluster, name) = (Cluster::load(config_file)?, format!("node-{node}"));
-    cluster.founds_unasked = founds_unasked;
+    (cluster.founds_unasked, cluster.config_file) = (founds_unasked, Some(config_file.into()));
     let machine = cluster.machine(node)?;
     let note = MountNote::new(&machine.dir, &machine.data_dir, &name, Some(config_file));
     let (description, is_blank) =

@@ -7,6 +7,7 @@
 mod backup;
 mod blocking;
 mod bundle;
+mod census;
 mod chains;
 pub mod copy;
 mod copy_quorum;
@@ -43,6 +44,7 @@ mod zones;
 pub use backup::{BackupAsk, BackupPart, RestoreStep};
 pub use blocking::{BlockingHead, Intent, Pinned, WaiterId};
 pub use bundle::{Bundle, RelayChannel, RelayChannels};
+pub use census::{Census, Figures, KeyCount, Memory};
 pub use chains::{
     ChainClosed, ChainCounts, ChainRequest, CheckRequest, CheckRound, HoldId, HoldRelease,
     ONE_CHAIN_CLAIM, StepRequest, StepResult, StepResults, Steps, put_step, take_step,
@@ -66,8 +68,8 @@ pub use mark::{
 pub use masters::Masters;
 pub use message::{
     ClientToWorker, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, NameDigest,
-    NodeToCoordinator, OperatorToCoordinator, Release, TrustedToWorker, WorkerToClient,
-    WorkerToWorker,
+    NamedQuestion, NodeToCoordinator, OperatorToCoordinator, Release, TrustedToWorker,
+    WorkerToClient, WorkerToWorker,
 };
 pub use mirror::{
     FromMirror, Keep, KeptOffer, Mirrored, NewStream, Notice, Parts, StopMirror, ToMirror,
@@ -81,7 +83,7 @@ pub use questions::{Deletions, LogCheck, LogFault, Survey};
 pub use readings::{Latencies, Lost, LostCounts, Readings};
 pub use risk::{Dispute, Risk};
 pub use stamp::{DiskState, Stamp};
-pub use status::{ClusterStatus, RollbackStatus, ShardStatus, WorkerStatus};
+pub use status::{ClusterStatus, NodeSet, RollbackStatus, ShardStatus, WorkerStatus};
 pub use ticket::seeds_ticket;
 pub use token::{BadToken, Basis, Token, TokenKey};
 pub use tunnels::Tunnels;

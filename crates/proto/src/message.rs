@@ -12,12 +12,12 @@ use tidemark_dpr::{
 };
 
 use crate::{
-    Ack, BackupAsk, BackupPart, Bundle, ChainClosed, ClusterStatus, Deletions, Detour, Dispute,
-    Feed, FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Job, Join, KeptOffer,
-    LastReports, Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream, Outline, Point,
-    Probe, ProgressReport, Published, Readings, RenewalRequest, RestoreId, RestoreStep, Revision,
-    Risk, Show, StepResults, Steps, StopMirror, Survey, Term, ToMirror, Verdict, WaiterId,
-    WorkerId,
+    Ack, BackupAsk, BackupPart, Bundle, Census, ChainClosed, ClusterStatus, Deletions, Detour,
+    Dispute, Feed, Figures, FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Job, Join,
+    KeptOffer, LastReports, Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream,
+    Outline, Point, Probe, ProgressReport, Published, Readings, RenewalRequest, RestoreId,
+    RestoreStep, Revision, Risk, Show, StepResults, Steps, StopMirror, Survey, Term, ToMirror,
+    Verdict, WaiterId, WorkerId,
 };
 
 macro_rules! kinds {
@@ -41,6 +41,7 @@ kinds! {
     Probe = 19,
     ToMirror = 20,
     FromMirror = 21,
+    NamedQuestion = 25,
 }
 
 /// Any client may send these, so each has a fixed size. Gateways, backups and restores are clients too.
@@ -135,6 +136,8 @@ pub enum WorkerToClient {
     Identity(String, Option<ClusterId>),
     /// How long ago a cluster client listed the slots.
     ListingAge(u64, Duration),
+    /// On a peer's feed: the whole cluster's, from a [`Census`] that has just come.
+    Figures(Figures),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -259,6 +262,7 @@ pub enum CoordinatorToNode {
     MayEnd(WorldLine, Version, Duration),
     /// A relay to the heartbeats that use it: this coordinator echoes, but answers no [`Probe`].
     ProbeLost(SocketAddr),
+    Census(Census),
 }
 
 /// Each gets one [`CoordinatorToOperator`].
@@ -281,6 +285,10 @@ pub enum OperatorToCoordinator {
     /// Give up these commits, which a `Dispute` named. It may be repeated, since it covers no others.
     GiveUp(Vec<Point>),
 }
+
+/// A coordinator whose config has another name closes the link, since it may only have taken the address.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NamedQuestion(pub NameDigest, pub OperatorToCoordinator);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CoordinatorToOperator {

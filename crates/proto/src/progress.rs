@@ -7,7 +7,9 @@ use tidemark_dpr::{
     Epoch, Incarnation, NodeId, Position, Report, ShardId, Time, Version, WorldLine,
 };
 
-use crate::{ChainCounts, CopyStatus, GatewayReport, LostCounts, Readings, Revision, WorkerId};
+use crate::{
+    ChainCounts, CopyStatus, GatewayReport, KeyCount, LostCounts, Readings, Revision, WorkerId,
+};
 
 /// A request for a lease, which the grant repeats. The lease runs from `sent`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +148,8 @@ pub struct ShardState {
     pub mirroring: Mirroring,
     /// Of the requests that have lately run, and their replies.
     pub bytes_per_s: u64,
+    /// `keys`, by database.
+    pub databases: Vec<KeyCount>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,14 +8,18 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::WorldLine;
 
-const BOUNDS: usize = 16;
+const BOUNDS: usize = 21;
 
 /// Everything since the sender's last readings. A client can say anything, so sums saturate.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Readings {
-    /// From when a request is handed to the client until it has a result, or is given up.
+    /// From when a request is handed to the client until its sender has a result, or it is given up.
+    /// Where a reply is kept until it is committed, that wait is part of it.
     pub reply: Latencies,
-    /// From a reply until the client hears that it is committed.
+    /// The part of that until the shard's answer. It leaves out what a shard answers only once
+    /// it is committed, such as a chain.
+    pub execute: Latencies,
+    /// From a shard's answer until the client hears that it is committed.
     pub commit: Latencies,
     /// The sessions that have been told of a loss.
     pub rolled_back_sessions: u64,
@@ -26,6 +30,7 @@ pub struct Readings {
 impl Readings {
     pub fn add(&mut self, other: &Readings) {
         self.reply.add(&other.reply);
+        self.execute.add(&other.execute);
         self.commit.add(&other.commit);
         self.rolled_back_sessions =
             self.rolled_back_sessions.saturating_add(other.rolled_back_sessions);
@@ -98,7 +103,7 @@ pub struct Latencies {
 impl Latencies {
     pub const BOUNDS_US: [u64; BOUNDS] = [
         100, 250, 500, 1000, 2500, 5000, 10_000, 25_000, 50_000, 75_000, 100_000, 150_000, 250_000,
-        500_000, 1_000_000, 5_000_000,
+        500_000, 1_000_000, 2_500_000, 5_000_000, 10_000_000, 15_000_000, 30_000_000, 60_000_000,
     ];
 
     /// Counts a sample that stands for `weight` requests.

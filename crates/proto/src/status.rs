@@ -36,6 +36,29 @@ pub struct ClusterStatus {
     pub lost_operations: u64,
     /// The latest few, oldest first.
     pub rollbacks: Vec<RollbackStatus>,
+    /// The nodes whose every worker is up.
+    pub nodes_up: NodeSet,
+    /// Those of them that serve their shards, have current copies, and have their vote if they are witnesses.
+    pub nodes_ready: NodeSet,
+    /// A shard that is out of service counts as it last did. `None` if some shard's are unknown.
+    pub keys: Option<u64>,
+}
+
+/// Kept as runs of ids, so nearly all of a large cluster's nodes take a few bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSet(Vec<(NodeId, NodeId)>);
+
+impl NodeSet {
+    pub fn new(nodes: &BTreeSet<NodeId>) -> NodeSet {
+        let nodes = Vec::from_iter(nodes.iter().copied());
+        let runs = nodes.chunk_by(|a, b| a.0 + 1 == b.0);
+        NodeSet(runs.map(|run| (run[0], run[run.len() - 1])).collect())
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        let run = self.0.get(self.0.partition_point(|&(_, last)| last < node));
+        run.is_some_and(|&(first, _)| first <= node)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,8 +11,8 @@
 use std::sync::LazyLock;
 
 /// Raised by any change that an older process would misread.
-const PROTOCOL: u16 = 12;
-/// The one before has another layout of joins. Protocol 10 is that of 0.2.0.
+const PROTOCOL: u16 = 13;
+/// The one before, which is that of 0.3.0, has another layout of reports.
 const SPEAKS_PREVIOUS: bool = false;
 
 #[derive(Clone, Debug)]

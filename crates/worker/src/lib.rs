@@ -65,8 +65,8 @@ use tidemark_dpr::{ClientId, ClusterId, Now, ShardId, Time, long_turn};
 use tidemark_log::TailMemory;
 use tidemark_membership::UplinkEvent;
 use tidemark_proto::{
-    Event, Frame, Frames, FromMirror, Join, Link, Links, LogCheck, NodeToCoordinator, RequestFrame,
-    Verdict,
+    Event, Figures, Frame, Frames, FromMirror, Join, Link, Links, LogCheck, NodeToCoordinator,
+    RequestFrame, Verdict,
 };
 
 pub use self::backpressure::WindowLimits;
@@ -270,6 +270,11 @@ impl Worker {
     /// Those that it has in memory.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.cx.shards.iter().map(|shard| shard.id)
+    }
+
+    /// Its share of the leader's last census, and when that came.
+    pub fn figures(&self) -> Option<&(Time, Figures)> {
+        self.subscribers.own_figures.as_ref()
     }
 
     /// How many requests its shards have been given.

@@ -294,6 +294,9 @@ impl Worker {
                 self.requests.durable_reads.handle_grant(renewal.number, worldline, &mut cx.links);
                 self.subscribers.handle_grant(now, renewal, &mut cx.links)
             }
+            Some(CoordinatorToNode::Census(census)) => {
+                self.subscribers.handle_census(now, census, &mut cx.links)
+            }
             Some(CoordinatorToNode::MayDelete(allowed)) => self.host.handle_may_delete(cx, allowed),
             Some(CoordinatorToNode::ReleaseShards(shards)) => {
                 ownership::pause_for_release(cx, &shards)

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use tidemark_dpr::{Incarnation, NodeId, Time, long_turn};
 use tidemark_proto::{
-    Feed, GatewayReport, Link, Links, Readings, RenewalRequest, Trust, View, WorkerToClient,
+    Census, Feed, Figures, GatewayReport, Link, Links, Readings, RenewalRequest, Trust, View,
+    WorkerToClient,
 };
 
 /// A question that has waited this many renewals is dropped. Its client has gone elsewhere by then.
@@ -36,6 +37,8 @@ pub(super) struct Subscribers {
     /// The newest `Confirm` of each link, by the renewal whose grant will answer it.
     confirms: BTreeMap<(u64, Link), u64>,
     keepalive_at: Time,
+    /// The worker's share of the last census, and when that came.
+    pub own_figures: Option<(Time, Figures)>,
     /// The last to say that a session waits. Each wake-up delays the next, so it is fed first.
     waiter: Option<Link>,
 }
@@ -81,6 +84,17 @@ impl Subscribers {
         reports
     }
 
+    pub fn handle_census(&mut self, now: Time, census: Census, links: &mut Links) {
+        self.own_figures = Some((now, census.worker));
+        if self.is_open {
+            links.broadcast(self.links_with(Trust::Peer), &WorkerToClient::Figures(census.cluster));
+        }
+    }
+
+    fn links_with(&self, trust: Trust) -> impl Iterator<Item = Link> {
+        self.links.iter().filter(move |(_, theirs)| **theirs == trust).map(|(&link, _)| link)
+    }
+
     pub fn note_waiter(&mut self, link: Link) {
         if self.links.contains_key(&link) {
             self.waiter = Some(link);
@@ -101,8 +115,7 @@ impl Subscribers {
 
     fn send_whole(&self, view: &View, links: &mut Links) {
         for trust in [Trust::Peer, Trust::Client] {
-            let trusted = self.links.iter().filter(|(_, theirs)| **theirs == trust);
-            links.broadcast(trusted.map(|(&link, _)| link), &whole(view, trust));
+            links.broadcast(self.links_with(trust), &whole(view, trust));
         }
     }
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D200.
 """`restore --shards` also closes a cluster of another name, and leaves that closed if it is interrupted. Sibling of A109.
 
 Promise: a command "passes over any [node] that has another `name`" (operations.md). An interrupted restore can be run again (P179).

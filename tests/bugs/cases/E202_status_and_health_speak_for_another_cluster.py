@@ -1,4 +1,3 @@
-# Expected to fail: open bug E202.
 """`status` and `/health` speak for another cluster, whose coordinator has the address of one that has died. Sibling of A109.
 
 Promise: a command "passes over any [node] that has another `name`" (operations.md). A shard's `committed` never goes down (P6),

@@ -18,7 +18,7 @@ fn the_shards_counts_and_slow_commands_are_joined_on_every_port() {
         assert_eq!(client.call("CONFIG RESETSTAT; SLOWLOG RESET; SLOWLOG LEN"), "+OK; +OK; :0");
         client.call("SET a 1; SET b 1; SET c 1; MULTI; GET a; GET a; EXEC");
         let counts = client.call("INFO commandstats");
-        for line in ["cmdstat_set:calls=3,", "cmdstat_get:calls=2,", "cmdstat_exec:calls=1,"] {
+        for line in ["cmdstat_set:calls=3\r", "cmdstat_get:calls=2\r", "cmdstat_exec:calls=1\r"] {
             assert!(counts.contains(line), "{counts}");
         }
         for command in ["SETRANGE a 30000000 x", "DEL a", "SETRANGE b 30000000 y", "DEL b"] {

@@ -49,7 +49,13 @@ fn client_list_has_a_gateways_own_connections_and_the_others_named_ones() {
     let [mut asker, mut near, mut far] =
         [0, 0, 1].map(|node| Raw::on(&cluster, node, Port::Durable));
     let id = near.call("CLIENT ID").split_off(1);
-    assert_eq!(asker.call(&format!("CLIENT LIST ID {id}")), near.call("CLIENT INFO"));
+    let lasting_fields = |line: String| {
+        let (line, _buffers) = line.split_once(" qbuf=").unwrap_or((line.trim_end(), ""));
+        let is_time = |field: &&str| field.starts_with("age=") || field.starts_with("idle=");
+        line.split(' ').filter(|field| !is_time(field)).map(str::to_owned).collect::<Vec<_>>()
+    };
+    let listed = asker.call(&format!("CLIENT LIST ID {id}"));
+    assert_eq!(lasting_fields(listed), lasting_fields(near.call("CLIENT INFO")));
     far.call("CLIENT SETNAME worker");
     let mut workers = || asker.call("CLIENT LIST").matches("name=worker ").count();
     eventually("the name to be known", || workers() == 1);

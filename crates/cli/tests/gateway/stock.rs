@@ -23,7 +23,7 @@ fn the_commands_that_clients_send_unasked_are_understood() {
         ("CLIENT SETINFO lib-name x; CLIENT SETNAME me; CLIENT GETNAME", "+OK; +OK; me"),
         ("CONFIG GET save appendonly nosuch", "[save  appendonly yes]"),
         ("CONFIG SET list-max-ziplist-size 5 appendonly yes", "+OK"),
-        ("CONFIG GET list-max-listpack-size", "[list-max-listpack-size -2]"),
+        ("CONFIG GET list-max-listpack-size", "[]"),
         ("CONFIG SET lua-time-limit soon", "-ERR CONFIG SET needs an integer for that setting"),
         (
             "CONFIG SET maxmemory 1",

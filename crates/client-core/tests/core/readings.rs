@@ -47,6 +47,34 @@ fn a_reply_is_timed_through_being_held_back_and_a_commit_from_the_reply() {
 }
 
 #[test]
+fn a_withheld_reply_is_timed_until_its_commit() {
+    let mut script = Script::new();
+    script.start(0, Mode::Plain, None);
+    script.core.note_withheld();
+    let request = script.one_sent();
+    script.pass(2);
+    script.answer(request, ran(4));
+    script.pass(90);
+    script.commit([4, 9, 9]);
+    let Readings { reply, execute, commit, .. } = reported(&mut script);
+    let sums = [reply, execute, commit].map(|it| (it.count(), it.sum_us));
+    assert_eq!(sums, [(1, 92_000), (1, 2000), (1, 90_000)]);
+}
+
+#[test]
+fn a_withheld_reply_that_is_lost_is_timed_until_the_rollback() {
+    let mut script = Script::new();
+    script.start(0, Mode::Plain, None);
+    script.core.note_withheld();
+    let request = script.one_sent();
+    script.answer(request, ran(4));
+    script.pass(90);
+    script.roll_back([3, 4, 4]);
+    let Readings { reply, commit, .. } = reported(&mut script);
+    assert_eq!((reply.count(), reply.sum_us, commit.count()), (1, 90_000, 0));
+}
+
+#[test]
 fn a_busy_clients_few_samples_stand_for_all_its_requests() {
     let mut script = Script::new();
     (0..20_000).for_each(|_| drop(script.session_after(&[(0, 3)])));

@@ -94,6 +94,13 @@ impl Marks {
         (is_shown && !self.witnesses.has_a_record(node)) || self.bystanders.is_unmended(node)
     }
 
+    /// Whether the node is a witness, and cannot yet vouch for the record.
+    pub fn lacks_vote(&self, cx: &Context, node: NodeId) -> bool {
+        self.stored.witnesses.contains(&node)
+            && (!self.witnesses.has_a_record(node)
+                || cx.disks.is_being_recorded(node, &self.announced_disks))
+    }
+
     pub fn is_present(&self, cx: &Context, node: NodeId) -> bool {
         self.stored.witnesses.contains(&node) || !cx.roster.links_to(node).is_empty()
     }

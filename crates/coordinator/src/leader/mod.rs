@@ -18,6 +18,7 @@
 mod admission;
 mod backlog;
 mod bystanders;
+mod census;
 mod commits;
 mod context;
 mod deletion;
@@ -32,6 +33,7 @@ mod mirrors;
 mod operator;
 mod placement;
 mod publisher;
+mod readiness;
 mod resignation;
 mod retention;
 mod rollback;
@@ -318,6 +320,7 @@ impl Leader {
         for (ended, counts) in std::mem::take(&mut report.lost) {
             self.publisher.lost.note(member.incarnation, ended, counts, cx.view.frontier.worldline);
         }
+        report.states.iter().for_each(|state| self.notes.census.note_state(cx, state));
         report.states.drain(..).for_each(|state| cx.note_state(report.revision, state));
         if let Some(shards) = report.preloaded.take() {
             cx.preloads.note(worker, shards);
@@ -481,6 +484,7 @@ impl Leader {
             placer.review(cx, now, stops.allow_service(cx, marks, now), links);
         }
         self.space.review(cx, now, links);
+        self.notes.census.review(cx, now, links);
         publisher.review(cx, now, stops.is_resigning());
         publisher.overtake_late_swap(cx, now);
         let is_final_stop = stops.is_final(cx, &publisher.marks, now);

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use tidemark_dpr::{NodeId, Recovery, ShardId, Time, WorldLine};
 use tidemark_proto::problems::no_taker;
 use tidemark_proto::{
-    ClusterStatus, CoordinatorToOperator, CopyState, CopyStatus, Link, Links, Phase, Readings,
-    RollbackStatus, ShardState, ShardStatus, Stage, WorkerStatus,
+    ClusterStatus, CoordinatorToOperator, CopyState, CopyStatus, Link, Links, NodeSet, Phase,
+    Readings, RollbackStatus, ShardState, ShardStatus, Stage, WorkerStatus,
 };
 
+use super::census::CensusTaker;
 use super::context::Context;
 use super::failures::Gateways;
 use super::marks::Marks;
 use super::placement::Balance;
 use super::placement::problems::{NOTABLE_STALL, Problems};
+use super::readiness;
 use crate::lost::LostOperations;
 
 /// How many shards an answer to `GetHealth` describes.
@@ -29,6 +31,7 @@ pub(super) const MAX_ROLLBACKS: usize = 16;
 pub(super) struct Notes {
     pub readings: Readings,
     pub gateways: Gateways,
+    pub census: CensusTaker,
     /// What is wrong with the store, if it leads without that.
     pub store_problem: Option<String>,
 }
@@ -107,6 +110,10 @@ impl Reporter<'_> {
         let full = workers.iter().filter_map(|it| Some((it.worker, it.memory?)));
         let full = full.filter(|(_, memory)| memory.is_full).take(MAX_FULL_WORKERS);
         let draining = layout.nodes.iter().filter(|(_, node)| node.is_draining);
+        let up = readiness::nodes_up(&workers);
+        let mut ready = up.clone();
+        ready.retain(|&node| !self.marks.lacks_vote(self.cx, node));
+        readiness::keep_current(&mut ready, &shards);
         ClusterStatus {
             healthy: !self.is_rolling_back && shards.iter().all(|shard| shard.problem.is_none()),
             gateway_problems: self.notes.gateways.problems(self.cx, now),
@@ -122,6 +129,9 @@ impl Reporter<'_> {
             readings: self.notes.readings.clone(),
             lost_operations: self.lost.total(),
             rollbacks: self.rollbacks(),
+            nodes_up: NodeSet::new(&up),
+            nodes_ready: NodeSet::new(&ready),
+            keys: self.notes.census.total_keys(self.cx),
         }
     }
 

@@ -216,6 +216,9 @@ impl Conversation {
         };
         let tag = turn.tag(Purpose::Look(head.waiter));
         turn.core.submit_within(turn.now, session, call, grant.limit, tag);
+        if is_durable || (self.port == Port::Session && self.may_resend) {
+            turn.core.note_withheld();
+        }
         if is_durable && is_write {
             turn.core.expect_wait(shard);
         }

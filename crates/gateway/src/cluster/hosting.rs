@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidemark_client_core::Core;
 use tidemark_command::{shard_of, slot_of};
 use tidemark_dpr::{ClientId, Epoch, Now, ShardId, Time, long_turn};
-use tidemark_proto::{Endpoint, Event, Link, Links, Loopback, Revision, View, WorkerId};
+use tidemark_proto::{Endpoint, Event, Figures, Link, Links, Loopback, Revision, View, WorkerId};
 
 use super::senior::Handovers;
 use crate::{Gateway, Tag};
@@ -27,6 +27,8 @@ pub trait Host {
     fn run_in_order(&mut self, now: Now, client: ClientId, requests: &[u8], replies: &mut Vec<u8>);
     fn view(&self) -> Option<&View>;
     fn shards(&self) -> impl Iterator<Item = ShardId>;
+    /// Its share of the last census, and when that came.
+    fn figures(&self) -> Option<&(Time, Figures)>;
 }
 
 #[derive(Default)]
@@ -51,6 +53,7 @@ pub struct Home {
     revision: Revision,
     lost: BTreeSet<ShardId>,
     pub(crate) is_senior: bool,
+    pub(crate) figures: Option<(Time, Figures)>,
 }
 
 impl Home {
@@ -67,6 +70,7 @@ impl Home {
             revision,
             lost,
             is_senior,
+            figures: None,
         }
     }
 
@@ -82,6 +86,7 @@ impl Home {
             return;
         }
         self.reviewed_at = Some(now);
+        self.figures = host.figures().cloned();
         let Some(view) = host.view() else { return };
         self.handovers.review(now, view, self.worker);
         let is_served = |shard: &ShardId| view.layout.route(*shard).is_some();

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use tidemark_command::SLOTS;
 use tidemark_dpr::ShardId;
-use tidemark_proto::{View, WorkerId};
+use tidemark_proto::{Phase, View, WorkerId};
 
 use super::Address;
 use crate::conversation::Conversation;
@@ -32,6 +32,11 @@ fn id_of(view: &View, worker: WorkerId) -> String {
     blake3::hash(name.as_bytes()).to_hex()[..40].to_owned()
 }
 
+fn slots_of(view: &View, shard: ShardId) -> RangeInclusive<usize> {
+    let first_slot = |index: usize| (index * SLOTS).div_ceil(view.settings.shards);
+    first_slot(shard.index())..=first_slot(shard.index() + 1) - 1
+}
+
 fn masters(view: &View, port: Port) -> BTreeMap<WorkerId, Master> {
     let mut masters: BTreeMap<_, _> = (view.layout.members())
         .map(|(worker, member)| {
@@ -39,14 +44,12 @@ fn masters(view: &View, port: Port) -> BTreeMap<WorkerId, Master> {
             (worker, Master { id, address, slots: Vec::new() })
         })
         .collect();
-    let shards = view.settings.shards;
-    let first_slot = |shard: usize| (shard * SLOTS).div_ceil(shards);
-    for shard in ShardId::all(shards) {
+    for shard in ShardId::all(view.settings.shards) {
         let Some(master) = masters.get_mut(&view.layout.owner(shard)) else { continue };
-        let start = first_slot(shard.index());
+        let (start, end) = slots_of(view, shard).into_inner();
         let joined = master.slots.pop_if(|last| last.end() + 1 == start);
         let start = joined.map_or(start, |last| *last.start());
-        master.slots.push(start..=first_slot(shard.index() + 1) - 1);
+        master.slots.push(start..=end);
     }
     // A node that has been drained may be gone, and some clients connect to every master.
     masters.retain(|worker, master| {
@@ -145,12 +148,17 @@ fn info(
 ) -> String {
     let ranges = masters.values().flat_map(|master| master.slots.iter().cloned());
     let assigned: usize = ranges.map(Iterator::count).sum();
+    let is_out =
+        |&shard: &ShardId| matches!(view.layout.shards[shard.index()].phase, Phase::Loading(_));
+    let out = ShardId::all(view.settings.shards).filter(is_out);
+    let failed: usize = out.map(|shard| slots_of(view, shard).count()).sum();
+    let ok = assigned.saturating_sub(failed);
     let state = if assigned == SLOTS && !is_lost { "ok" } else { "fail" };
     let (highest, epoch) = (epoch_of(view, Some(view.senior_master())), epoch_of(view, me));
     let (known, size) = (masters.len(), masters.values().filter(|it| !it.slots.is_empty()).count());
     format!(
-        "cluster_state:{state}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{assigned}\r\n\
-         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{known}\r\n\
+        "cluster_state:{state}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{ok}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:{failed}\r\ncluster_known_nodes:{known}\r\n\
          cluster_size:{size}\r\ncluster_current_epoch:{highest}\r\ncluster_my_epoch:{epoch}\r\n"
     )
 }

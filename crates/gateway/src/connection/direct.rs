@@ -52,6 +52,7 @@ impl Connection {
                     .is_some_and(|reply| self.conversation.finish_direct(turn, call, token, reply)),
             };
             bytes += if has_run { call.input_bytes as usize } else { 0 };
+            self.taken_commands += u64::from(has_run);
             has_run
         });
         if bytes > 0 {

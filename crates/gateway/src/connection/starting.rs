@@ -132,6 +132,7 @@ impl Connection {
     #[inline]
     fn take_command(&mut self) {
         let bytes = self.parser.finish();
+        self.taken_commands += 1;
         self.take_input(bytes);
         self.intake.note_started(bytes);
     }

@@ -95,6 +95,7 @@ impl Conversation {
             Pending::TokenCall(token_call) => Some(token_call.basis.point),
             _ => None,
         };
+        let is_withheld = self.may_resend && matches!(pending, Pending::Run(_));
         let tag = self.suspend_for(turn, &session, pending, operations, grant.reserved_bytes);
         if let Some(blocked) = &self.blocked {
             turn.scratch.splice(..0, blocked.head.to_bytes());
@@ -102,6 +103,9 @@ impl Conversation {
         let call =
             Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
         turn.core.submit_within(turn.now, Lent { session, seen }, call, grant.limit, tag);
+        if is_withheld {
+            turn.core.note_withheld();
+        }
     }
 
     #[inline]

@@ -313,6 +313,9 @@ impl Lanes {
         let on_deferral =
             if is_last_try || gives_way { OnDeferral::Fail } else { OnDeferral::WaitAndTell };
         turn.core.submit_batch(turn.now, session, call, grant.limit, on_deferral, tag);
+        if self.is_durable {
+            turn.core.note_withheld();
+        }
         if self.is_durable && has_write && queue.ids().count() == parts as usize {
             turn.core.expect_wait(shard);
         }

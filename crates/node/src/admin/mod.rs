@@ -14,15 +14,15 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 pub use coordinators::is_last_coordinator;
-pub use report::{Report, runs};
+pub use report::{Report, is_ready, runs};
 use tidemark_dpr::NodeId;
 use tidemark_dpr::probe::planted;
 use tidemark_proto::problems::{
     IS_A_STANDBY, last_witness, still_a_witness, why_no_only_witness, why_no_taker,
 };
 use tidemark_proto::{
-    ClusterStatus, CoordinatorToOperator, Dispute, Event, Frames, Links, OperatorToCoordinator,
-    RestoreId, RestoreStep, Risk, ShardStatus, Trust,
+    ClusterStatus, CoordinatorToOperator, Dispute, Event, Frames, Links, NameDigest, NamedQuestion,
+    OperatorToCoordinator, RestoreId, RestoreStep, Risk, ShardStatus, Trust,
 };
 use tidemark_runtime::{Hub, Security};
 
@@ -78,13 +78,15 @@ pub struct Admin {
     /// Addresses that have passed to another cluster.
     foreign: Vec<SocketAddr>,
     security: Security,
+    name: NameDigest,
 }
 
 impl Admin {
     pub fn new(cluster: &Cluster) -> Admin {
         let nodes = cluster.machines.keys().chain(cluster.roll.foreign.keys()).copied().collect();
         let foreign = cluster.roll.foreign.values().copied().collect();
-        Admin { coordinators: cluster.coordinators(), nodes, foreign, security: cluster.security() }
+        let (security, name) = (cluster.security(), NameDigest::of(&cluster.config.name));
+        Admin { coordinators: cluster.coordinators(), nodes, foreign, security, name }
     }
 
     pub fn status(&self) -> Result<ClusterStatus, AdminError> {
@@ -205,6 +207,7 @@ impl Admin {
         question: &OperatorToCoordinator,
         timeout: Duration,
     ) -> Result<ClusterStatus, AdminError> {
+        let question = &NamedQuestion(self.name, question.clone());
         let mut hub = Hub::new(None, &self.security, Trust::Peer)?;
         let (mut links, mut events, mut refusal) = (Links::default(), Vec::new(), None);
         let mut asked: BTreeMap<_, _> = self.coordinators.iter().map(|&it| (it, None)).collect();

@@ -17,7 +17,7 @@ use tidemark_runtime::Clock;
 use super::{ASK_TIMEOUT, Admin};
 use crate::http::{self, Endpoint};
 use crate::monitor::{MEANT_FOR, name_tag};
-use crate::{Cluster, Machine, NodeError, Process, ProcessList, Role, State, up};
+use crate::{Cluster, Config, Machine, NodeError, Process, ProcessList, Role, State, up};
 
 pub struct Report {
     /// Those that exist now.
@@ -67,6 +67,28 @@ impl Report {
         let mut report = Report::new(processes, status);
         report.problems.splice(..0, silent);
         Ok(report)
+    }
+
+    /// Of the whole cluster, as `node` sees it. It has only its own processes, so the leader speaks for
+    /// the config's other nodes.
+    pub fn at_node(
+        node: NodeId,
+        config: &Config,
+        processes: Vec<Process>,
+        status: Result<ClusterStatus, String>,
+    ) -> Report {
+        let mut report = Report::new(processes, status);
+        if let Some(status) = &report.status {
+            let is_missed = |&other: &NodeId| {
+                other != node
+                    && !status.nodes_up.contains(other)
+                    && !status.draining.contains(&other)
+            };
+            let missed = config.nodes.iter().map(|it| it.id).filter(is_missed);
+            let lines = missed.map(|it| format!("node {it} is not in touch with the coordinator"));
+            report.problems.splice(..0, lines);
+        }
+        report
     }
 
     pub fn new(mut processes: Vec<Process>, status: Result<ClusterStatus, String>) -> Report {
@@ -228,6 +250,12 @@ fn shard_json(shard: &ShardStatus) -> Value {
 fn worker_id(process: &Process) -> Option<WorkerId> {
     let Role::Worker(index) = process.role else { return None };
     Some(WorkerId { node: process.node?, index })
+}
+
+/// Whether a node with these processes serves its shards, and may be counted on while another stops.
+pub fn is_ready(node: NodeId, processes: &[Process], status: &ClusterStatus) -> bool {
+    status.nodes_ready.contains(node)
+        && processes.iter().all(|process| process_problem(process, Some(status)).is_none())
 }
 
 fn process_problem(process: &Process, status: Option<&ClusterStatus>) -> Option<String> {

@@ -14,11 +14,14 @@ use tidemark_proto::{
 };
 use tidemark_runtime::Clock;
 
+use crate::admin::Report;
 use crate::{Process, State};
 
 type Labels = Vec<(&'static str, String)>;
 
-pub fn render(processes: &[Process], status: Option<&ClusterStatus>) -> String {
+/// Only the leader's node has a `report`.
+pub fn render(processes: &[Process], report: Option<&Report>) -> String {
+    let status = report.and_then(|report| report.status.as_ref());
     let registry = &mut Registry::with_prefix("tidemark");
     let labels = |process: &Process| vec![("process", process.role.to_string())];
     let is_up = processes.iter().map(|p| (labels(p), f64::from(p.state == State::Running)));
@@ -29,7 +32,7 @@ pub fn render(processes: &[Process], status: Option<&ClusterStatus>) -> String {
     let leads = ConstGauge::new(i64::from(status.is_some()));
     registry.register("leader", "Whether this node's coordinator leads", leads);
     if let Some(status) = status {
-        cluster(registry, status);
+        cluster(registry, status, report.is_some_and(Report::is_healthy));
         memory(registry, &status.workers);
         readings(registry, &status.readings);
         shards(registry, &status.shards);
@@ -41,15 +44,9 @@ pub fn render(processes: &[Process], status: Option<&ClusterStatus>) -> String {
     text
 }
 
-fn cluster(registry: &mut Registry, status: &ClusterStatus) {
-    let is_healthy =
-        status.healthy && status.gateway_problems.is_empty() && status.full_workers.is_empty();
+fn cluster(registry: &mut Registry, status: &ClusterStatus, is_healthy: bool) {
     let healthy = ConstGauge::new(i64::from(is_healthy));
-    registry.register(
-        "healthy",
-        "Whether every shard serves with all its copies and has memory left, through every gateway",
-        healthy,
-    );
+    registry.register("healthy", "Whether the whole cluster is healthy, as at /health", healthy);
     let rollbacks = ConstCounter::new(u64::from(status.worldline.0.saturating_sub(1)));
     registry.register("rollbacks", "Rollbacks since the cluster was founded", rollbacks);
     let lost = ConstCounter::new(status.lost_operations);
@@ -83,10 +80,12 @@ fn memory(registry: &mut Registry, workers: &[WorkerStatus]) {
     gauge("worker_memory_full", "Whether it is at that limit", |it| Some(it.is_full.into()));
 }
 
-fn readings(registry: &mut Registry, Readings { reply, commit, .. }: &Readings) {
-    let (reply, commit) = (Histogram(reply.clone()), Histogram(commit.clone()));
-    registry.register("reply_seconds", "From a client's request to its result", reply);
-    registry.register("commit_seconds", "From a reply until the client knows it committed", commit);
+fn readings(registry: &mut Registry, Readings { reply, execute, commit, .. }: &Readings) {
+    let mut histogram =
+        |name, help, times: &Latencies| registry.register(name, help, Histogram(times.clone()));
+    histogram("reply_seconds", "From a request to its reply, with any wait for the commit", reply);
+    histogram("execute_seconds", "From a request to its shard's answer from memory", execute);
+    histogram("commit_seconds", "From that answer until the client knows it committed", commit);
 }
 
 fn shards(registry: &mut Registry, shards: &[ShardStatus]) {

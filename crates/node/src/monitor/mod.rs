@@ -2,13 +2,14 @@
 //!
 //! | Path | Answer |
 //! | --- | --- |
-//! | `/live` | 200 if this node's processes run. For a load balancer |
-//! | `/health` | 200 if the whole cluster is healthy too |
+//! | `/live` | 200 if this node's processes run |
+//! | `/ready` | 200 if it also serves its shards, and has its copies and its vote. For a load balancer |
+//! | `/health` | 200 if the whole cluster is healthy |
 //! | `/` | the web page, which draws `/summary.json` |
 //! | `/metrics` | OpenMetrics |
 //! | `/processes` | this node's processes, for `tidemark status` |
 //!
-//! The first two say only yes or no. Off loopback, the others need the metrics token.
+//! The first three say only yes or no. Off loopback, the others need the metrics token.
 
 mod metrics;
 mod page;
@@ -31,8 +32,8 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
-use super::{Cluster, NodeError, Process, ProcessList, Role, State};
-use crate::admin::{Admin, AdminError, Report};
+use super::{Cluster, Config, NodeError, Process, ProcessList, Role, State};
+use crate::admin::{Admin, AdminError, Report, is_ready};
 
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 8192;
@@ -141,7 +142,10 @@ impl Monitor {
         };
         let (code, kind, body): (_, _, String) = match request.uri().path() {
             "/live" => verdict(self.processes().iter().all(|p| p.state == State::Running)),
-            "/health" => verdict(Report::new(self.processes(), self.health()).is_healthy()),
+            "/ready" => {
+                verdict(self.health().is_ok_and(|it| is_ready(self.node, &self.processes(), &it)))
+            }
+            "/health" => verdict(self.report(&self.config(), self.health()).is_healthy()),
             _ if !self.admits(request) => {
                 let how = "send the output of `tidemark metrics-token` as a bearer token, or in a \
                            browser as the password of any user\n";
@@ -163,14 +167,17 @@ impl Monitor {
                 serde_json::to_string(&self.processes()).expect("plain data"),
             ),
             "/summary.json" => {
-                let report = Report::new(self.processes(), self.status());
-                (StatusCode::OK, JSON, page::summary(&report, &self.cluster.config).to_string())
+                let config = self.config();
+                let report = self.report(&config, self.status());
+                (StatusCode::OK, JSON, page::summary(&report, &config).to_string())
             }
             path => match page::file(path) {
                 Some((kind, text)) => (StatusCode::OK, kind, text.into()),
-                None => {
-                    (StatusCode::NOT_FOUND, PLAIN, "try /, /metrics, /health or /live\n".into())
-                }
+                None => (
+                    StatusCode::NOT_FOUND,
+                    PLAIN,
+                    "try /, /metrics, /health, /ready or /live\n".into(),
+                ),
             },
         };
         let mut response = Response::builder().status(code).header(header::CONTENT_TYPE, kind);
@@ -205,6 +212,18 @@ impl Monitor {
         processes
     }
 
+    /// As the file has it now. `tidemark status` would read that too, and so would not miss a node that
+    /// has been deleted from it.
+    fn config(&self) -> Config {
+        let current = self.cluster.config_file.as_deref().and_then(|it| Config::load(it).ok());
+        current.unwrap_or_else(|| self.cluster.config.clone())
+    }
+
+    /// The one verdict of `/health`, the page and the metrics.
+    fn report(&self, config: &Config, status: Result<ClusterStatus, String>) -> Report {
+        Report::at_node(self.node, config, self.processes(), status)
+    }
+
     fn status(&self) -> Result<ClusterStatus, String> {
         self.last_status.or_ask(|| Admin::new(&self.cluster).status())
     }
@@ -219,6 +238,7 @@ impl Monitor {
         let may_lead = self.cluster.machines[&self.node].runs_coordinator;
         let status = may_lead.then(|| self.status().ok()).flatten();
         let status = status.filter(|status| status.leader == self.node);
-        metrics::render(&self.processes(), status.as_ref())
+        let report = status.map(|status| self.report(&self.config(), Ok(status)));
+        metrics::render(&self.processes(), report.as_ref())
     }
 }

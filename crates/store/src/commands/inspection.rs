@@ -6,7 +6,7 @@ use tidemark_command::reply::Item;
 use tidemark_command::{Args, Keys};
 
 use super::subcommand::{self, Subcommand};
-use super::{Fail, Family, Out, Outcome, SYNTAX, read};
+use super::{Fail, Family, Out, Outcome, SYNTAX, fail, read};
 use crate::data::{Entry, Kind, Scalar, Value};
 use crate::db::Db;
 
@@ -19,10 +19,11 @@ pub const FAMILY: Family = Family {
             .differs("It counts the whole value at no cost, so `SAMPLES` is ignored."),
         read("object", -2, object)
             .keys(Keys::Second)
-            .doc("ENCODING|FREQ|REFCOUNT|IDLETIME key", "Says how a value is held.")
+            .doc("ENCODING|FREQ|REFCOUNT key", "Says how a value is held.")
             .differs(
                 "The encoding is the name of Redis's nearest one. `FREQ` is the key's figure in \
-                 `HOTKEYS`, or 0. Nothing is shared or evicted, so the other two are always 1 and 0.",
+                 `HOTKEYS`, or 0. Nothing is shared, so `REFCOUNT` is 1. `IDLETIME` is an error, as in \
+                 Redis when that counts uses.",
             ),
         read("slowlog", -2, slowlog)
             .keys(Keys::Everything)
@@ -38,9 +39,11 @@ pub const FAMILY: Family = Family {
         read("commandstats", -1, commandstats)
             .keys(Keys::Everything)
             .doc("[RESET]", "Counts the commands that each shard has run since it was loaded.")
-            .differs("It is behind `INFO commandstats` and `CONFIG RESETSTAT`. `usec` is always 0."),
+            .differs("It is behind `INFO commandstats` and `CONFIG RESETSTAT`. No command is timed."),
     ],
 };
+
+const NO_IDLE_TIME: Fail = fail("ERR idle time not tracked; OBJECT FREQ says how busy a key is");
 
 /// A key's share of its table.
 const BUCKET_BYTES: usize = 12;
@@ -73,7 +76,7 @@ fn object(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
             describe(db, args.bytes(), out, |_, out| Ok(out.int(1)))
         }),
         Subcommand("idletime", 3, "key", |db, mut args, out| {
-            describe(db, args.bytes(), out, |_, out| Ok(out.int(0)))
+            describe(db, args.bytes(), out, |_, _| Err(NO_IDLE_TIME))
         }),
     ];
     subcommand::run("object", SUBCOMMANDS, db, args, out)

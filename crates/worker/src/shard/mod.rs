@@ -14,6 +14,7 @@ mod throttle;
 
 use std::time::Duration;
 
+use tidemark_command::Database;
 use tidemark_command::catalog::Catalog;
 use tidemark_command::{Command, encode_command};
 use tidemark_dpr::probe::planted;
@@ -22,7 +23,7 @@ use tidemark_dpr::{
     Time, Version, Versions, WallTime, WorldLine, long_turn,
 };
 use tidemark_log::{Footprint, RunningHash, Writer};
-use tidemark_proto::{CopyState, CopyStatus, Mirroring, Revision, ShardState, Stage};
+use tidemark_proto::{CopyState, CopyStatus, KeyCount, Mirroring, Revision, ShardState, Stage};
 use tidemark_store::{Audience, Changes, Store, Undo};
 
 use self::adoption::Adoption;
@@ -527,6 +528,11 @@ impl Shard {
                 && copies.iter().filter(covers).count() >= full_copies
         };
         let footprint = self.writer.footprint();
+        let key_count = |(database, keys, expiring): (Database, usize, usize)| KeyCount {
+            database: database.number(),
+            keys: keys as u64,
+            expiring: expiring as u64,
+        };
         ShardState {
             shard: self.id,
             epoch: self.epoch,
@@ -551,6 +557,7 @@ impl Shard {
             copies,
             holders,
             keys: self.store.len() as u64,
+            databases: self.store.key_counts().map(key_count).collect(),
             memory_bytes: self.memory_bytes() as u64,
             receipt_bytes: self.receipts.memory_bytes() as u64,
             disk_bytes: footprint.snapshot_bytes + footprint.log_bytes,

@@ -20,7 +20,7 @@ use socket2::SockRef;
 use tidemark_client::{Options, Reactor};
 use tidemark_dpr::{ClientId, Now, ShardId, Time};
 use tidemark_gateway::{Gateway, GatewayConfig, HANDOVER_SPAN, Home, Host, Port, STOP_TIMEOUT};
-use tidemark_proto::{Event, Link, Links, Trust, View};
+use tidemark_proto::{Event, Figures, Link, Links, Trust, View};
 use tidemark_runtime::{Hub, Tls};
 use tidemark_worker::Worker;
 
@@ -104,6 +104,10 @@ impl Host for Hosting<'_> {
 
     fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.0.shards()
+    }
+
+    fn figures(&self) -> Option<&(Time, Figures)> {
+        self.0.figures()
     }
 }
 

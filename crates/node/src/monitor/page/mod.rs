@@ -84,7 +84,12 @@ fn advice(problem: &str) -> &'static str {
 }
 
 fn cluster(status: &ClusterStatus, config: &Config) -> Value {
-    let states = status.shards.iter().filter_map(|shard| shard.state.as_ref());
+    // A silent worker's last word on a shard may no longer be so.
+    let silent: BTreeSet<_> =
+        status.workers.iter().filter(|it| !it.is_up).map(|it| it.worker).collect();
+    let serving = status.shards.iter().filter(|it| it.serves() && !silent.contains(&it.worker));
+    let memory_bytes = serving.clone().map(|it| it.state.as_ref().map_or(0, |it| it.memory_bytes));
+    let serving = serving.count();
     let mut findings = findings(status);
     findings.sort_by_key(|it| it.shard.shard);
     let shards_in_a_column = findings.len().div_ceil(MAX_COLUMNS);
@@ -92,10 +97,10 @@ fn cluster(status: &ClusterStatus, config: &Config) -> Value {
         "worldline": status.worldline,
         "verdict": verdict(status, None),
         "shards": status.shards.len(),
-        "serving": status.shards.iter().filter(|it| it.serves()).count(),
+        "serving": serving,
         "columns": findings.chunks(shards_in_a_column).map(column).collect::<Value>(),
-        "keys": states.clone().map(|it| it.keys).sum::<u64>(),
-        "memory_bytes": states.map(|it| it.memory_bytes).sum::<u64>(),
+        "keys": status.keys,
+        "memory_bytes": (serving == status.shards.len()).then(|| memory_bytes.sum::<u64>()),
         "bounds_us": Latencies::BOUNDS_US,
         "reply_counts": status.readings.reply.counts,
         "commit_counts": status.readings.commit.counts,
@@ -127,15 +132,13 @@ fn column(members: &[Finding]) -> Value {
 
 /// Each zone's nodes, as an id, a state and a number of shards.
 fn zones(status: &ClusterStatus, config: &Config) -> Value {
-    let silent = status.workers.iter().filter(|it| !it.is_up).map(|it| it.worker.node);
-    let silent: BTreeSet<_> = silent.collect();
     let mut owned = BTreeMap::<NodeId, usize>::new();
     status.shards.iter().for_each(|it| *owned.entry(it.placement.owner).or_default() += 1);
     let mut zones = IndexMap::<_, Vec<_>>::new();
     for NodeConfig { id: node, zone, .. } in &config.nodes {
         let state = match () {
             () if status.draining.contains(node) => "draining",
-            () if silent.contains(node) => "silent",
+            () if !status.nodes_up.contains(*node) => "silent",
             () => "up",
         };
         let shards = owned.get(node).copied().unwrap_or(0);

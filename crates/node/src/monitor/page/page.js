@@ -4,13 +4,15 @@ const POLL_MS = 300;
 const CHART_MS = 120_000;
 // Workers and clients report a few times a second, so rates are taken over a longer span.
 const RATE_MS = 2000;
+// A chart has a gap wherever no summary came for this many polls.
+const MAX_MISSED_POLLS = 5;
 const LEAST_VERSIONS_SHOWN = 16;
 // With more machines each is a small square, and only this many of a zone's troubled ones are named.
 const MAX_LABELLED_NODES = 24, MAX_NAMED_IN_A_ZONE = 3;
 
 const $ = (id) => document.getElementById(id);
 const samples = [];
-let shown = null, shownAt = null;
+let shown = null, shownAt = null, hasMissed = false, gapEndedAt = 0;
 
 function element(tag, text, properties = {}) {
   return Object.assign(document.createElement(tag), { textContent: text, ...properties });
@@ -20,6 +22,10 @@ const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignif
 const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;
 const round = (n) => Number(n.toPrecision(2));
 const time = (us) => (us < 1e3 ? `${round(us)} µs` : us < 1e6 ? `${round(us / 1e3)} ms` : `${round(us / 1e6)} s`);
+// A histogram says only which bucket a time is in. Its last has no bound, and is drawn at twice the one before.
+const bucket = (us) => (us > shown.bounds_us.at(-1) ? `over ${time(us / 2)}` : `≤ ${time(us)}`);
+// A large cluster's status is more work for its leader.
+const pollMs = () => POLL_MS + (shown?.shards ?? 0) / 8;
 function bytes(n) {
   const unit = Math.min(4, Math.floor(Math.log2(Math.max(n, 1)) / 10));
   return `${Number((n / 1024 ** unit).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB"][unit]}`;
@@ -88,14 +94,13 @@ $("versions").onpointermove = ({ offsetX, target }) => {
     `on node ${node}: committed ${committed}, persisted ${persisted}, open ${open}`;
 };
 
-// From two readings of a histogram's counts, which start again with each new leader.
+// The bound of its bucket, from two readings of a histogram's counts, which start again with each new leader.
 function p99(bounds, before, after) {
   const counts = after.map((n, at) => n - before[at]);
   let left = counts.reduce((a, b) => a + b) * 0.99;
   if (left <= 0 || counts.some((n) => n < 0)) return null;
   for (const [at, n] of counts.entries()) {
-    const [low, high] = [bounds[at - 1] ?? 0, bounds[at] ?? bounds[at - 1]];
-    if (n >= left) return low + ((high - low) * left) / n;
+    if (n >= left) return bounds[at] ?? 2 * bounds[at - 1];
     left -= n;
   }
 }
@@ -107,9 +112,13 @@ function addSample(cluster) {
   const operations = (last?.operations ?? 0) + grown.reduce((a, b) => a + b);
   const { reply_counts, commit_counts, bounds_us, memory_bytes: memory } = cluster;
   const then = samples.findLast((it) => at - it.at >= RATE_MS) ?? samples[0];
+  const isAfterGap = last !== undefined && (hasMissed || at - last.at > MAX_MISSED_POLLS * pollMs());
+  // An average over a gap would be the rate of no moment that the chart shows.
+  if (isAfterGap) gapEndedAt = at;
+  hasMissed = false;
   samples.push({
-    at, operations, reply_counts, commit_counts, memory,
-    rate: then && at - then.at > RATE_MS / 2 ? ((operations - then.operations) * 1000) / (at - then.at) : null,
+    at, operations, reply_counts, commit_counts, memory, isAfterGap,
+    rate: then && then.at >= gapEndedAt && at - then.at > RATE_MS / 2 ? ((operations - then.operations) * 1000) / (at - then.at) : null,
     reply: then ? p99(bounds_us, then.reply_counts, reply_counts) : null,
     commit: then ? p99(bounds_us, then.commit_counts, commit_counts) : null,
   });
@@ -124,7 +133,7 @@ function drawChart(id, format) {
   let isDrawing = false;
   for (const sample of samples) {
     const point = [width * (1 - (last.at - sample.at) / span), height - 2 - (sample[id] / most) * (height - 20)];
-    if (!isDrawing) pen.moveTo(...point);
+    if (!isDrawing || sample.isAfterGap) pen.moveTo(...point);
     isDrawing = sample[id] != null;
     // A sample with no neighbours shows as a dot.
     if (isDrawing) pen.lineTo(point[0] + 0.1, point[1]);
@@ -133,7 +142,7 @@ function drawChart(id, format) {
   pen.fillStyle = colour("rule");
   pen.fillRect(0, height - 1, width, 1);
   pen.fillStyle = colour("faint");
-  if (most > 1) pen.fillText(`at most ${format(most)} in ${Math.round(span / 1000)} s`, 0, 12);
+  if (most > 1) pen.fillText(`highest in ${Math.round(span / 1000)} s: ${format(most)}`, 0, 12);
 }
 
 // Replacing what has not changed would lose the reader's selection and tooltip.
@@ -199,18 +208,19 @@ function show({ healthy, problems, more_problems, cluster }) {
     item.append(element("small", advice));
     return item;
   }));
-  document.querySelector("main").className = cluster ? "" : "stale";
+  Object.assign(document.querySelector("main"), { className: cluster ? "" : "stale", hidden: !cluster && !shown });
   if (!cluster) {
+    hasMissed = true;
     if (shown) $("headline").textContent = `What follows is from ${shownAt.toLocaleTimeString()}`;
     return;
   }
   $("headline").textContent = `${cluster.serving.toLocaleString("en")} of ${count(cluster.shards, "shard")} serve, on ` +
-    `${count(nodesIn(cluster.zones).length, "node")} · ${count(cluster.keys, "key")} · world-line ${cluster.worldline}`;
+    `${count(nodesIn(cluster.zones).length, "node")} · ${cluster.keys === null ? "" : `${count(cluster.keys, "key")} · `}world-line ${cluster.worldline}`;
   $("verdict").textContent = cluster.verdict;
   addSample(cluster);
   [shown, shownAt] = [cluster, new Date()];
   drawVersions(cluster);
-  Object.entries({ rate: compact.format, reply: time, commit: time, memory: bytes }).forEach((it) => drawChart(...it));
+  Object.entries({ rate: compact.format, reply: bucket, commit: bucket, memory: bytes }).forEach((it) => drawChart(...it));
   showMachines(cluster);
   showRollbacks(cluster);
 }
@@ -228,6 +238,5 @@ async function fetchSummary() {
 
 for (;;) {
   if (!document.hidden) show(await fetchSummary());
-  // A large cluster's status is more work for its leader.
-  await new Promise((resolve) => setTimeout(resolve, POLL_MS + (shown?.shards ?? 0) / 8));
+  await new Promise((resolve) => setTimeout(resolve, pollMs()));
 }

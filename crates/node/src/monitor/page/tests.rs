@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use tidemark_dpr::{Incarnation, ShardId, Version, WorldLine};
 use tidemark_proto::{
-    Copies, Member, Phase, Placement, Settings, ShardState, Stage, WorkerId, WorkerStatus,
+    Copies, Member, NodeSet, Phase, Placement, Settings, ShardState, Stage, WorkerId, WorkerStatus,
 };
 
 use super::*;
@@ -63,6 +63,9 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
         readings: Default::default(),
         lost_operations: 0,
         rollbacks: Vec::new(),
+        nodes_up: NodeSet::new(&(0..NODES).map(NodeId).filter(|&node| !is_down(node)).collect()),
+        nodes_ready: NodeSet::default(),
+        keys: None,
     }
 }
 
@@ -73,7 +76,7 @@ fn summary_of(status: ClusterStatus) -> Value {
         ..NodeConfig::default()
     };
     let config = Config { nodes: (0..NODES).map(node).collect(), ..Config::default() };
-    let summary = summary(&Report::new(Vec::new(), Ok(status)), &config);
+    let summary = summary(&Report::at_node(NodeId(0), &config, Vec::new(), Ok(status)), &config);
     let bytes = summary.to_string().len();
     assert!(bytes < 64 << 10, "the summary has {bytes} bytes");
     summary
@@ -93,10 +96,12 @@ fn one_silent_node_among_a_thousand_shows_in_the_columns_of_its_shards() {
 fn a_lost_zone_is_a_few_problems_and_none_hides_the_shards_that_are_out() {
     let summary = summary_of(status(|node| (334..667).contains(&node.0)));
     let problems = summary["problems"].as_array().unwrap();
-    assert_eq!((problems.len(), &summary["more_problems"]), (2, &json!(0)));
-    assert!(problems[1]["what"].as_str().unwrap().contains("waiting for worker 0 of node 334"));
-    assert_eq!(problems[1]["others"], 332);
-    assert!(problems[1]["advice"].as_str().unwrap().contains("check that machine"));
+    assert_eq!((problems.len(), &summary["more_problems"]), (3, &json!(0)));
+    assert_eq!(problems[0]["what"], "node 334 is not in touch with the coordinator");
+    assert_eq!(problems[0]["others"], 332);
+    assert!(problems[2]["what"].as_str().unwrap().contains("waiting for worker 0 of node 334"));
+    assert_eq!(problems[2]["others"], 332);
+    assert!(problems[2]["advice"].as_str().unwrap().contains("check that machine"));
 }
 
 #[test]
@@ -106,4 +111,13 @@ fn a_problem_of_thousands_of_scattered_shards_is_one_short_line() {
     status.shards.iter_mut().step_by(2).for_each(|it| it.problem = Some("loading".into()));
     let line = "shards 0,2,4,6,8,10,12,14 and others: loading";
     assert_eq!(summary_of(status)["problems"][0]["what"], line);
+}
+
+#[test]
+fn a_silent_node_is_a_problem_even_once_it_has_no_shard_unless_it_is_drained() {
+    let mut status = status(|_| false);
+    status.nodes_up = NodeSet::new(&(0..NODES).filter(|&id| id != 777).map(NodeId).collect());
+    assert_eq!(summary_of(status.clone())["healthy"], false);
+    status.draining.push(NodeId(777));
+    assert_eq!(summary_of(status)["healthy"], true);
 }
