@@ -307,6 +307,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 740 | [A full worker](740-a-full-worker.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 | 570 | [Why one copy cannot hide a stalled disk](570-why-one-copy-cannot-hide-a-stall.md) |
+| 710 | [The session port refuses libraries that resend only some commands](710-refusing-libraries-that-resend.md) |
+| 711 | [A halt ends by itself](711-a-halt-ends-by-itself.md) |
 | 720 | [A wait with no token never speaks for an answer from memory](720-a-wait-never-speaks-for-memory.md) |
 | 760 | [A chain takes only simple steps](760-simple-steps.md) |
 | 750 | [A figure is true, or it is left out](750-true-figures.md) |
@@ -478,6 +480,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A165 | [A clean restart cuts a pipeline that is still arriving, and runs what is behind it](bug-A165-clean-restart-cuts-an-arriving-pipeline.md) |
 | A166 | [A new cluster with an unresolved host name takes over another](bug-A166-unresolved-name-lets-a-cluster-take-over.md) |
 | A167 | [A stop runs out of time to refuse a pipeline, and what is behind it runs](bug-A167-stop-cannot-refuse-a-whole-pipeline.md) |
+| A175 | [After a break, node-redis sends the rest of a long pipeline](bug-A175-node-redis-sends-the-rest-after-a-break.md) |
 | A168 | [A stop cuts a pipeline whose commands exactly fill its packets](bug-A168-stop-cuts-a-pipeline-of-whole-packets.md) |
 | A138 | [A paused machine that carried a tunnel passes on an abandoned write, over a confirmed one](bug-A138-paused-tunnel-host-passes-on-abandoned-write.md) |
 | B1 | [Two workers served one shard, and the durable port gave stale reads](bug-B1-two-owners.md) |
@@ -866,6 +869,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D171 | [With etcd, going from two nodes to one can stop the cluster](bug-D171-two-nodes-to-one-with-etcd.md) |
 | D200 | [`restore --shards` closes another cluster that missed the roll call](bug-D200-restore-closes-another-cluster.md) |
 | D202 | [A lost store is not written again if the other nodes' names resolve late](bug-D202-lost-store-and-late-names.md) |
+| D215 | [After one stall, a default pool on the session port is halted for ever](bug-D215-default-pool-stays-halted.md) |
 | D207 | [A lost store is not written again if the other nodes' names were stale](bug-D207-lost-store-and-stale-names.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |

@@ -1,12 +1,12 @@
 # A163. A halt ends with its connection, so a credit that is sent again runs alone
 
-**Open.** An independent check found it on 06706720.
+An independent check found it on 06706720.
 
 - **Promise:** P96, "a client that reconnects unseen makes no gap". Also P8.
 - **Trigger:** default ioredis on the session port sends each debit and its credit together, as two calls. A stall of 4.5 s halts the session. Then the gateway is killed.
 - **How it shows:** a debit is refused for the halt, and never runs. Its credit is confirmed.
 - **Cause:** the two refusals can leave separately, and the connection breaks between them. ioredis sends only the unanswered credit again. `Conversation::new` (crates/gateway/src/conversation.rs) begins with no halt, so it runs.
-  Withholding replies covers a debit that had a result, but not one that had an error. The gateway knows which libraries resume in this way (`note_library` in plain/parted.rs), but uses that only for the fast port's waits.
+  Withholding replies covers a debit that had a result, but not one that had an error.
 - **Repeated:** 6 of 7, each within three kills. With no stall, eight kills made no gap.
 
 **The new connection shows nothing.** A proxy cut a halted connection behind the debit's refusal, and the credit ran. So no process need die.
@@ -22,4 +22,6 @@ ioredis 6.2.0 then sent 271 bytes: `hello 3`, two `client SETINFO`, `client MAIN
 **The advice, under such a cut.** With `maxRetriesPerRequest: 0` both calls fail and neither runs. A chain in one `pipeline()` ran whole in 4 of 4.
 "Use a chain" alone was wrong: as four separate calls, its credit ran twice in 3 of 4 ([B27](bug-B27-repeated-exec-told-not-run.md)).
 
-**Test.** `A163_a_halt_ends_with_its_connection_and_a_credit_runs_alone.py` in `tests/bugs/cases`. `clients/stock/test_parted.py` guards the advice.
+**Fix.** The session port now [refuses the writes](710-refusing-libraries-that-resend.md) of such a library until `SESSION BEGIN`, so no new connection runs what is sent again.
+
+**Test.** `A163_a_credit_is_sent_again_without_its_failed_debit.py` in `tests/bugs/cases`, and `resenders.rs` in the gateway's tests.

@@ -10,4 +10,4 @@ An independent check of [A162](bug-A162-clean-restart-resends-a-lone-credit.md)'
 
 **Fix.** On the session port the early close waits until no reply is owed. A backlog is refused from the fifth second, as it was before, and the connection then stays open until its client pauses. Only a patient connection still leaves its backlog to be sent again, since its client takes any error for final.
 
-**Tests.** `its_backlog_is_refused_since_it_would_drop_the_rest_of_a_pipeline`, and `A164_a_clean_restart_cuts_a_pipeline_and_runs_what_is_behind_it.py` and `A164_a_stop_closes_behind_an_uncommitted_debit.py` in `tests/bugs/cases`.
+**Tests.** `its_backlog_is_refused_since_it_would_drop_the_rest_of_a_pipeline`. Its cases went when the session port began to [refuse ioredis's writes](710-refusing-libraries-that-resend.md), which `A163_a_credit_is_sent_again_without_its_failed_debit.py` guards.

@@ -9,4 +9,6 @@ An independent check found it on 95dc975a. [A162](bug-A162-clean-restart-resends
 - **Fix:** The early close now needs eight pieces of input in a row that end between commands, as a stream of separate commands gives. A pipeline whose commands' length divides its packets' could still pass that.
 - **Repeated:** 6 of 6, at 1 to 20 Mbit with packets of 1,500 bytes. It held once with segmentation offload. Before that fix the credit was refused too, in 5 of 5.
 
+The session port has since [refused ioredis's writes](710-refusing-libraries-that-resend.md). The fix stays for node-redis, which the case now uses.
+
 **Test.** `A165_a_clean_restart_cuts_a_pipeline_that_is_still_arriving.py` in `tests/bugs/cases`.

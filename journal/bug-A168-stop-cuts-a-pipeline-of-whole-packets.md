@@ -1,6 +1,6 @@
 # A168. A stop cuts a pipeline whose commands exactly fill its packets
 
-**Open.** An independent check found it on ba60c7f0. [A162](bug-A162-clean-restart-resends-a-lone-credit.md)'s fix brought it in, and [A165](bug-A165-clean-restart-cuts-an-arriving-pipeline.md)'s left it.
+An independent check found it on ba60c7f0. [A162](bug-A162-clean-restart-resends-a-lone-credit.md)'s fix brought it in, and [A165](bug-A165-clean-restart-cuts-an-arriving-pipeline.md)'s left it.
 A162's fix stays, since that bug took only steady trades and a restart.
 
 - **Promise:** P96, "a client that reconnects unseen makes no gap".
@@ -9,4 +9,6 @@ A162's fix stays, since that bug took only steady trades and a restart.
 - **Cause:** `Stopping` (crates/gateway/src/stopping.rs) takes eight pieces in a row that end between commands for a stream of separate commands.
 - **Repeated:** 2 of 2. It holds with 182 bytes, and on 06706720. No further fix was tried.
 
-**Test.** `A168_a_stop_cuts_a_pipeline_whose_commands_fill_its_packets.py` in `tests/bugs/cases`.
+**Fix.** The session port now [refuses the writes](710-refusing-libraries-that-resend.md) of such a library until `SESSION BEGIN`, so no new connection runs what is sent again.
+
+**Test.** `A163_a_credit_is_sent_again_without_its_failed_debit.py` in `tests/bugs/cases`, and `resenders.rs` in the gateway's tests.

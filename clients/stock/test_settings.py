@@ -9,6 +9,8 @@ from rig import DURABLE, HERE, LIBRARIES, Cluster, Proxy, codes, connect, docume
 
 # A paused worker is waited for, and costs no rollback.
 LONG_LEASE = ["--lease-ms", "60000", "--max-loss-ms", "60000", "--evict-stalled-ms", "0", "--on-crash", "rollback"]
+# With their default settings, these may write on the session port.
+WRITERS = ["redis-py", "node-redis"]
 
 
 class DefaultSettings(unittest.TestCase):
@@ -16,19 +18,19 @@ class DefaultSettings(unittest.TestCase):
         cluster = Cluster(self, "--max-memory", "8MiB")
         filler = connect(self, "redis-py", cluster.port)
         eventually("the limit", lambda: codes(filler("RPUSH {a}filler " + "x" * 500_000)) == ["-OOM"])
-        for library in LIBRARIES:
+        for library in WRITERS:
             with self.subTest(library):
                 cluster.call("SET gold:{b} 100")
                 call = connect(self, library, cluster.port)
                 replies = call("DEBIT gold:{b} 30", "INCRBY gold:{a} 30", "INCR trades:{b}")
                 self.assertEqual(codes(replies), [70, "-OOM", "-HALTED"])
-                self.assertEqual(codes(call("INCR trades:{b}")), ["-HALTED"])
-                self.assertEqual(call("SESSION RESET", "GET gold:{b}", "GET trades:{b}"), ["OK", "70", None])
+                eventually("the halt's end", lambda call=call: call("PING") in (["PONG"], [True]))
+                self.assertEqual(call("GET gold:{b}", "GET trades:{b}"), ["70", None])
 
     def test_a_silent_shard_is_reported_before_the_client_gives_up_and_sends_again(self):
         # With two nodes, the debit could not commit while the second is paused.
         cluster = Cluster(self, *LONG_LEASE, nodes=3)
-        calls = {library: connect(self, library, cluster.port) for library in LIBRARIES}
+        calls = {library: connect(self, library, cluster.port) for library in WRITERS}
         for library, call in calls.items():
             call(f"INCRBY {library}:{{b}} 100", f"INCRBY {library}:{{a}} 0")
         cluster.pause(cluster.pid("worker", 1))
@@ -37,19 +39,20 @@ class DefaultSettings(unittest.TestCase):
             return calls[library](f"DEBIT {library}:{{b}} 30", f"INCRBY {library}:{{a}} 30", "INCR trades:{b}", "GET trades:{b}")
 
         with ThreadPoolExecutor() as threads:
-            replies = [codes(replies) for replies in threads.map(trade, LIBRARIES)]
-        self.assertEqual(replies, [[70, "-INDOUBT", "-INDOUBT", "-HALTED"]] * 3)
+            replies = [codes(replies) for replies in threads.map(trade, WRITERS)]
+        self.assertEqual(replies, [[70, "-INDOUBT", "-INDOUBT", "-HALTED"]] * 2)
         cluster.resume()
-        self.assertEqual([cluster.call(f"GET {library}:{{b}}") for library in LIBRARIES], ["70"] * 3)
+        self.assertEqual([cluster.call(f"GET {library}:{{b}}") for library in WRITERS], ["70"] * 2)
         self.assertIsNone(cluster.call("GET trades:{b}"))
 
     def test_a_debit_is_answered_from_memory_only_with_the_settings_which_ask_for_a_session(self):
         cluster = Cluster(self, "--checkpoint-ms", "20000", *LONG_LEASE)
         for library in LIBRARIES:
-            for settings, committed in ("", 1), (documented_settings("On the session port", library), 0):
+            by_default = [0, 1] if library in WRITERS else ["-NOSESSION"] * 2
+            for settings, replies in ("", by_default), (documented_settings("On the session port", library), [0, 0]):
                 with self.subTest(library, settings=settings):
                     call = connect(self, library, cluster.port, settings)
-                    self.assertEqual(call("DECRBY gold 0", "SESSION WAIT 0"), [0, committed])
+                    self.assertEqual(codes(call("DECRBY gold 0", "SESSION WAIT 0")), replies)
 
     def test_a_command_that_is_too_large_does_not_make_its_pipeline_run_again(self):
         call = connect(self, "redis-py", Cluster(self).port)
@@ -90,7 +93,7 @@ class BrokenConnections(unittest.TestCase):
                 before = call("CLIENT ID")
                 self.proxy.cut()
                 time.sleep(0.3)
-                eventually("a new connection", lambda: call("SESSION WAIT 0") == [0])
+                eventually("a new connection", lambda: call("EXISTS nothing") == [0])
                 self.assertNotEqual(call("CLIENT ID"), before)
 
     def test_with_the_settings_a_command_whose_reply_is_lost_runs_once(self):

@@ -110,5 +110,6 @@ class Commands(unittest.TestCase):
 
     def test_typescripts_methods(self):
         tests = ROOT / "clients/typescript/build/clients/typescript/test/commands.test.js"
-        settings = {"GATEWAY_URL": self.cluster.urls[0], "MANUAL": str(MANUAL)}
+        host, _, port = self.cluster.urls[0].rpartition(":")
+        settings = {"GATEWAY_URL": self.cluster.urls[0], "DURABLE_URL": f"{host}:{int(port) + 5}", "MANUAL": str(MANUAL)}
         subprocess.run(["node", "--test", tests], env=os.environ | settings, check=True)

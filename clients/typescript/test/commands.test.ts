@@ -9,7 +9,7 @@ import { Redis } from "ioredis";
 import { Client, CommandError } from "../src/index.js";
 
 const [url, manual] = [process.env.GATEWAY_URL!, readFileSync(process.env.MANUAL!, "utf8")];
-const [client, redis] = [new Client([url]), new Redis(url)];
+const [client, redis] = [new Client([url]), new Redis(process.env.DURABLE_URL!)];
 after(() => (client.close(), redis.disconnect()));
 
 test("every command that a session can run has a method", async () => {

@@ -58,6 +58,7 @@ pub fn read_whole(now: Time, database: Database, args: &[&[u8]]) -> Result<Trans
 
 impl Conversation {
     pub fn exec_chain(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
+        self.require_session_if(true)?;
         let held = match self.port {
             Port::Session => self.hold_data(turn, true),
             _ if !self.is_idle() => Some(Ok(Step::Later)),

@@ -12,7 +12,6 @@ use tidemark_proto::{Posting, PostingId};
 
 use super::catalog::Verb;
 use super::client_lines::{Description, NO_SUBSCRIPTIONS, State, StateWriter};
-use super::cluster::Library;
 use super::conversation::Conversation;
 use super::keyword::{Keyword, integer};
 use super::refusal::Refusal;
@@ -31,12 +30,7 @@ pub struct Listing {
     pub posting: Option<PostingId>,
     /// The list that its next command waits for.
     awaited: Option<u64>,
-    /// The library that it has named may have one timeout for writing a whole pipeline.
-    pub times_whole_write: bool,
 }
-
-/// Their asyncio clients give the same names as their blocking ones.
-const TIMED_WRITERS: [&[u8]; 2] = [b"redis-py", b"valkey-py"];
 
 impl Conversation {
     pub fn client_command(
@@ -76,16 +70,8 @@ impl Conversation {
     }
 
     fn note_client_info(&mut self, field: &[u8], value: &[u8]) {
-        self.is_go_redis |= value.starts_with(b"go-redis");
         if field.eq_ignore_ascii_case(b"LIB-NAME") {
-            self.patience.note_library(value);
-            self.silence.note_library(value);
-        }
-        self.listing.times_whole_write |=
-            self.is_go_redis || TIMED_WRITERS.iter().any(|name| value.starts_with(name));
-        if let (Some(client), b"LIB-NAME") = (&mut self.cluster_client, Keyword::of(field).bytes())
-        {
-            client.library = Library::named(value);
+            self.note_library(value);
         }
     }
 
@@ -93,7 +79,11 @@ impl Conversation {
     #[cold]
     pub fn note_forbidden(&mut self, args: &[&[u8]]) {
         let Some((name, rest)) = args.split_first() else { return };
-        if let (Some(Verb::Client), [word, field, value]) = (Verb::named(name), rest)
+        let verb = Verb::named(name);
+        if self.is_opening {
+            self.note_opening(verb, args);
+        }
+        if let (Some(Verb::Client), [word, field, value]) = (verb, rest)
             && word.eq_ignore_ascii_case(b"SETINFO")
         {
             self.note_client_info(field, value);

@@ -6,6 +6,7 @@
 mod closing;
 mod contact;
 mod direct;
+mod dismissal;
 mod leaving;
 mod shedding;
 mod starting;
@@ -61,6 +62,8 @@ pub struct Connection {
     is_starved: bool,
     has_spoken: bool,
     has_input_ended: bool,
+    /// It has been sent invalid RESP. Its input is discarded until its client hangs up.
+    is_dismissed: bool,
     sightings: Sightings,
     /// Set once the peer is gone, or has been dropped: how many requests have yet to come back.
     abandoned_requests: Option<usize>,
@@ -103,6 +106,7 @@ impl Connection {
             is_starved: true,
             has_spoken: false,
             has_input_ended: false,
+            is_dismissed: false,
             sightings: Sightings::since(now),
             abandoned_requests: None,
             parked_until: None,
@@ -116,11 +120,12 @@ impl Connection {
 
     #[inline]
     pub fn receive(&mut self, bytes: &[u8]) {
-        if !self.conversation.is_over && self.shed.error.is_none() {
+        if !self.conversation.is_over && !self.is_dismissed && self.shed.error.is_none() {
             let had_all_started = self.input.bytes().is_empty();
             let is_all_read = had_all_started && self.conversation.output.bytes().is_empty();
             let was_all_answered = is_all_read && !self.is_owed();
-            self.conversation.silence.note_input(bytes.len(), was_all_answered);
+            let keeps_replies = self.conversation.library.keeps_replies;
+            self.conversation.silence.note_input(bytes.len(), was_all_answered, keeps_replies);
             if let Some(client) = &mut self.conversation.cluster_client {
                 client.is_turned_away &= !was_all_answered;
                 client.random_picks.sole_piece_bytes = had_all_started.then_some(bytes.len());
@@ -260,6 +265,9 @@ impl Connection {
                 if !has_more {
                     self.conversation.await_commit(turn);
                 }
+                if self.conversation.halt.is_some() {
+                    self.dismiss_if_safe(turn.now.time);
+                }
                 has_more
             }
             Port::Fast | Port::Durable => {
@@ -319,7 +327,7 @@ impl Connection {
     fn resume_silence(&mut self, turn: &Turn) {
         self.conversation.silence.is_forsaken |= self.is_forsaken(turn.gaps, turn.now.time);
         let had_replies = self.has_read_backlog || !self.conversation.output.bytes().is_empty();
-        let had_replies = had_replies && !self.conversation.is_go_redis;
+        let had_replies = had_replies && !self.conversation.library.is_go_redis;
         let is_patient = self.conversation.is_patient();
         self.conversation.silence.resume(turn, had_replies, is_patient);
     }
@@ -329,7 +337,7 @@ impl Connection {
         let (has_replies, is_owed) = (!self.conversation.output.bytes().is_empty(), self.is_owed());
         self.conversation.silence.pause(
             turn,
-            has_replies && !self.conversation.is_go_redis,
+            has_replies && !self.conversation.library.is_go_redis,
             is_owed,
         );
     }

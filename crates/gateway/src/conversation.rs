@@ -20,6 +20,7 @@ use super::catalog::Verb;
 use super::clients::Listing;
 use super::cluster::ClusterClient;
 use super::data::{SentRun, Transaction};
+use super::libraries::Library;
 use super::limits::Holdings;
 use super::outbox::{Outbox, PlaceId};
 use super::patience::Patience;
@@ -60,8 +61,9 @@ pub struct Conversation {
     pub withheld: Withheld,
     pub silence: Silence,
     pub patience: Patience,
-    /// That library repeats commands in ways that the others do not.
-    pub is_go_redis: bool,
+    pub library: Library,
+    /// It has named no library, and has sent only commands that set up a connection.
+    pub is_opening: bool,
     /// What is unanswered. One or the other is empty.
     pub outbox: Outbox,
     pub plain: Pipeline,
@@ -135,7 +137,8 @@ impl Conversation {
             withheld: Withheld::default(),
             silence: Silence::default(),
             patience: Patience::default(),
-            is_go_redis: false,
+            library: Library::NAMELESS,
+            is_opening: true,
             outbox: Outbox::default(),
             plain: Pipeline::new(port == Port::Durable),
             resumed: None,
@@ -213,6 +216,9 @@ impl Conversation {
     pub fn dispatch(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         let Some((name, rest)) = args.split_first() else { return Ok(Step::Taken) };
         let verb = Verb::named(name);
+        if self.is_opening {
+            self.note_opening(verb, args);
+        }
         if self.is_stranger() && !verb.is_some_and(Verb::admits_strangers) {
             return Err(Refusal::NoAuth);
         }
@@ -307,7 +313,7 @@ impl Conversation {
             && self.withheld.is_empty()
             && self.held_replies().is_none();
         Writer::new(if is_first { self.output.tail() } else { &mut self.draft }, self.protocol)
-            .for_go_redis(self.is_go_redis)
+            .for_go_redis(self.library.is_go_redis)
     }
 
     /// Puts the current command's reply in line, if it could not be sent at once.
@@ -332,7 +338,7 @@ impl Conversation {
     /// Answers what plain commands it can, and returns whether there were any.
     #[inline]
     pub fn answer_plain(&mut self, turn: &mut Turn) -> bool {
-        self.plain.is_for_go_redis = self.is_go_redis;
+        self.plain.is_for_go_redis = self.library.is_go_redis;
         self.plain.cutoff = self.plain_cutoff(turn);
         self.plain.answer(turn, &mut self.output).unwrap_or_else(|error| {
             self.break_off(error);

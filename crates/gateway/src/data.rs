@@ -14,7 +14,7 @@ use super::intake::Shed;
 use super::keyword::integer;
 use super::port::Port;
 use super::refusal::{Halt, Refusal};
-use super::scripts::{is_about_scripts, runs_scripts};
+use super::scripts::{is_about_scripts, only_reads_code, runs_scripts};
 use super::turn::{Step, Turn};
 use super::watch::{Watched, condition};
 
@@ -59,6 +59,7 @@ pub struct Run {
     /// and make it wait too.
     may_grow: bool,
     has_write: bool,
+    admits_writes: bool,
 }
 
 impl Run {
@@ -75,7 +76,8 @@ impl Run {
             .ok()
             .filter(|c| self.may_grow || !c.may_grow());
         let is_write = found.is_some_and(|command| command.is_write());
-        let found = found.filter(|_| !(is_write && (turn.may_be_given_up || turn.awaits_hang_up)));
+        let may_write = self.admits_writes && !turn.may_be_given_up && !turn.awaits_hang_up;
+        let found = found.filter(|_| may_write || !is_write);
         let route = found.and_then(|command| command.route().ok());
         let belongs = route.and_then(|route| shard_for(route, turn.view())) == Some(self.shard);
         if belongs {
@@ -237,6 +239,9 @@ impl Conversation {
         }
         let (route, may_grow, has_write) =
             (command.route()?, command.may_grow(), command.is_write());
+        if has_write && self.lacks_session() && !only_reads_code(args) {
+            return Err(Refusal::NotBegun(self.ports));
+        }
         if let Some(outcome) = self.hold_data(turn, has_write) {
             return outcome;
         }
@@ -248,12 +253,26 @@ impl Conversation {
                 limit: self.run_limit,
                 may_grow,
                 has_write,
+                admits_writes: !self.lacks_session(),
             })),
             None => {
                 self.has_written_without_token |= has_write;
                 self.start_sweep(turn, args)
             }
         }
+    }
+
+    /// Whether a write here could be the rest of what another connection's session had begun. Its
+    /// library sends only the unanswered commands again, and nothing tells those from new ones.
+    #[inline]
+    fn lacks_session(&self) -> bool {
+        self.library.resends_unanswered && self.may_resend && self.port == Port::Session
+    }
+
+    /// The refusal halts nothing, since no write behind it runs either.
+    #[inline]
+    pub fn require_session_if(&self, is_write: bool) -> Result<(), Refusal> {
+        if is_write && self.lacks_session() { Err(Refusal::NotBegun(self.ports)) } else { Ok(()) }
     }
 
     /// What becomes of a data command that may not be sent to a shard now.
@@ -312,10 +331,12 @@ impl Conversation {
         mut run: SentRun,
         result: Result<Answer, Failure>,
     ) {
-        self.session = Some(session);
+        let issued = self.session.insert(session).issued();
         match result {
             Ok(Answer { replies, .. }) => {
-                self.watched.iter_mut().for_each(|watched| watched.note_answer(true));
+                if let Some(watched) = &mut self.watched {
+                    watched.note_answer(Some((issued + 1).saturating_sub(run.sent.into())));
+                }
                 let is_small = replies.len() <= MAX_RUN_BYTES;
                 self.run_limit = if is_small { MAX_RUN_OPERATIONS.min(4 * run.sent) } else { 1 };
                 self.withhold(turn, run.sent, run.deadline);
@@ -327,7 +348,7 @@ impl Conversation {
                 run.unsent = run.sent;
             }
             Err(failure) => {
-                self.watched.iter_mut().for_each(|watched| watched.note_answer(false));
+                self.watched.iter_mut().for_each(|watched| watched.note_answer(None));
                 self.withhold(turn, run.sent + run.unsent, run.deadline);
                 return self.fail_run(failure, run.sent, run.unsent, run.has_write);
             }
@@ -464,6 +485,7 @@ impl Conversation {
     }
 
     fn exec(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
+        self.require_session_if(self.transaction.as_ref().is_some_and(|it| it.has_write))?;
         if let Some(outcome) = self.hold_data(turn, true) {
             return outcome;
         }
@@ -484,6 +506,7 @@ impl Conversation {
             limit: 1,
             may_grow,
             has_write,
+            admits_writes: false,
         }))
     }
 }

@@ -20,6 +20,7 @@
 //! A command that waits for data holds up all behind it (`blocking`).
 //! No command runs behind a refused one that was to change its meaning (`setup`).
 //! No write runs for a client that left while the gateway was paused or cut off (`gaps`).
+//! A few rules go by the name of a client's library (`libraries`).
 //! A clean stop leaves no client with a reason to repeat a write that ran (`stopping`).
 //! A client that has not sent `SESSION BEGIN` may send commands again by itself. So it is not kept
 //! waiting until it does (`deadlines`), nor told that a fault kept its write from running (`refusal`).
@@ -41,6 +42,7 @@ mod gaps;
 mod info;
 mod intake;
 mod keyword;
+mod libraries;
 mod limits;
 mod local;
 mod machine;

@@ -17,9 +17,6 @@ use super::keyword::{Keyword, integer};
 use super::port::Port;
 use super::turn::Turn;
 
-/// By default these wait for a reply without limit. Their older releases give no name.
-const WAITING_LIBRARIES: [&[u8]; 3] = [b"ioredis", b"iovalkey", b"node-redis"];
-
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Patience {
     #[default]
@@ -33,13 +30,6 @@ pub enum Patience {
 }
 
 impl Patience {
-    /// Any other library may give up on a silent server, and send its writes again.
-    pub fn note_library(&mut self, name: &[u8]) {
-        if *self == Patience::Unknown && !WAITING_LIBRARIES.iter().any(|it| name.starts_with(it)) {
-            *self = Patience::Never;
-        }
-    }
-
     pub fn note_stop(&mut self) {
         *self = if *self == Patience::Patient { Patience::Ending } else { Patience::Never };
     }
@@ -76,9 +66,10 @@ impl Conversation {
     }
 
     /// A session halts at its first fault, and a cluster client is sent to another worker. So
-    /// neither is ever patient.
+    /// neither is ever patient. Nor is a library that may give up, and send its writes again.
     pub fn note_application(&mut self, args: &[&[u8]]) {
         if self.patience == Patience::Unknown
+            && self.library.waits_without_limit
             && self.port != Port::Session
             && self.cluster_client.is_none()
             && shows_patience(args)

@@ -55,6 +55,12 @@ pub enum Refusal {
     )]
     NoSession(Ports),
     #[error(
+        "NOSESSION this attempt was not executed, because your library could send a credit again \
+         without its debit; send SESSION BEGIN once, use tokens, or use the durable port {}",
+        .0.durable
+    )]
+    NotBegun(Ports),
+    #[error(
         "ERR the fast ports cannot confirm a write that has no token; send it to the durable port \
          {}, or use SESSION DO and give SESSION WAIT the token",
         .0.durable

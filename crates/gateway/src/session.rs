@@ -168,6 +168,8 @@ impl Conversation {
             (b"INFO", [] | [_]) => (Question::Info, args.first()),
             (b"WAIT", [limit] | [limit, _]) => {
                 let limit = Duration::from_millis(integer(limit)?);
+                // If it was sent again, it would pass for a wait on the session that wrote.
+                self.require_session_if(args.len() == 1)?;
                 self.note_wait();
                 let (until, due) = (turn.now.time + limit, turn.deadline + limit);
                 (Question::Wait { until, due }, args.get(1))

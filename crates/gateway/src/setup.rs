@@ -77,6 +77,10 @@ impl RefusedSetups {
         self.0.is_empty()
     }
 
+    pub fn has_any_but_watch(&self) -> bool {
+        self.0.iter().any(|&setup| setup != Setup::Watch)
+    }
+
     /// The client no longer counts on it. Returns whether it had been refused.
     pub fn withdraw(&mut self, setup: Setup) -> bool {
         self.0.extract_if(.., |refused| *refused == setup).next().is_some()

@@ -26,8 +26,6 @@ use super::turn::Turn;
 pub const MIN_PIECE_BYTES: usize = 1024;
 /// redis-py sends a pipeline in pieces of over this size, each of which may end with a command.
 const LIBRARY_PIECE_BYTES: usize = 6000;
-/// Whatever becomes of a pipeline, these do not send its answered commands again.
-const KEEPERS_OF_REPLIES: [&[u8]; 4] = [b"ioredis", b"iovalkey", b"node-redis", b"Lettuce"];
 
 #[derive(Default)]
 pub struct Silence {
@@ -50,7 +48,6 @@ pub struct Silence {
     piece_writes: usize,
     /// If the piece before this one was part of its pipeline, the network must have cut them apart.
     follows_whole_send: bool,
-    keeps_replies: bool,
 }
 
 fn max_silence(turn: &Turn) -> Duration {
@@ -59,24 +56,16 @@ fn max_silence(turn: &Turn) -> Duration {
 
 impl Silence {
     #[inline]
-    pub fn note_input(&mut self, bytes: usize, was_all_answered: bool) {
+    pub fn note_input(&mut self, bytes: usize, was_all_answered: bool, keeps_replies: bool) {
         if was_all_answered {
             self.follows_whole_send = std::mem::take(&mut self.piece_writes) == 1
                 || self.piece_bytes <= LIBRARY_PIECE_BYTES;
-            self.has_written &= !self.keeps_replies;
+            self.has_written &= !keeps_replies;
             self.had_written = self.has_written;
             self.has_written &= std::mem::take(&mut self.piece_bytes) >= MIN_PIECE_BYTES;
         }
         self.piece_bytes = self.piece_bytes.saturating_add(bytes);
         self.has_written |= self.had_written && self.piece_bytes >= MIN_PIECE_BYTES;
-    }
-
-    pub fn note_library(&mut self, name: &[u8]) {
-        self.keeps_replies = KEEPERS_OF_REPLIES.iter().any(|it| name.starts_with(it));
-    }
-
-    pub fn keeps_replies(&self) -> bool {
-        self.keeps_replies
     }
 
     /// Since when the client has been waiting for a byte.
@@ -134,13 +123,13 @@ impl Conversation {
     pub fn note_wait(&mut self) {
         let Silence { follows_whole_send, piece_writes, piece_bytes, .. } = self.silence;
         let is_alone = follows_whole_send && piece_writes == 0 && piece_bytes < MIN_PIECE_BYTES;
-        self.silence.has_written &= !is_alone || self.listing.times_whole_write;
+        self.silence.has_written &= !is_alone || self.library.times_whole_write;
     }
 
     /// When a library must have heard something, if it is not to send its pipeline again.
     #[inline]
     pub fn silence_limit(&self, turn: &Turn) -> Time {
-        let is_silent = self.output.bytes().is_empty() || self.is_go_redis;
+        let is_silent = self.output.bytes().is_empty() || self.library.is_go_redis;
         (if is_silent { self.silence.since } else { turn.now.time }) + max_silence(turn)
     }
 
@@ -161,7 +150,8 @@ impl Conversation {
         if self.silence.is_forsaken && self.has_written_without_token {
             return turn.now.time;
         }
-        let cutoff = if self.is_go_redis { self.last_moment(turn, true) } else { Time(u64::MAX) };
+        let cutoff =
+            if self.library.is_go_redis { self.last_moment(turn, true) } else { Time(u64::MAX) };
         cutoff.min(self.stop_cutoff)
     }
 
@@ -169,7 +159,7 @@ impl Conversation {
     /// with no cutoff, so one of them might outlast it.
     #[inline]
     pub fn must_first_write_wait(&self, turn: &Turn) -> bool {
-        self.is_go_redis
+        self.library.is_go_redis
             && !self.silence.has_written
             && !self.plain.is_empty()
             && turn.now.time + turn.config.op_timeout > self.silence_limit(turn)
@@ -180,7 +170,7 @@ impl Conversation {
     #[inline]
     pub fn may_be_given_up(&self, due: Time) -> bool {
         let Silence { since, too_long_until, .. } = self.silence;
-        let covers = |until| due <= until || (self.is_go_redis && since < until);
+        let covers = |until| due <= until || (self.library.is_go_redis && since < until);
         self.silence.is_forsaken || (self.may_resend && too_long_until.is_some_and(covers))
     }
 }

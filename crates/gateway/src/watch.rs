@@ -19,6 +19,8 @@ pub struct Watched {
     doubts: u64,
     /// On the session port, the request in flight is a `WATCH`.
     is_unanswered: bool,
+    /// The session's number for the first `WATCH` that had a result.
+    first_operation: Option<u64>,
 }
 
 /// The command that makes a transaction depend on its connection's watches, and on its watcher's others.
@@ -47,10 +49,18 @@ impl Watched {
         self.words[1].clear();
     }
 
+    /// Whether a client that is answered only after commits has had `OK` for a `WATCH`.
+    pub fn is_confirmed(&self, committed: u64) -> bool {
+        self.first_operation.is_some_and(|number| number <= committed)
+    }
+
     /// A request of the connection's session has come back. A rollback takes a `WATCH`, but not its watches.
-    pub fn note_answer(&mut self, is_result: bool) {
-        if std::mem::take(&mut self.is_unanswered) && !is_result {
-            self.invalidate();
+    /// `operation` is the number of its first command, if that had a result.
+    pub fn note_answer(&mut self, operation: Option<u64>) {
+        match (std::mem::take(&mut self.is_unanswered), operation) {
+            (true, Some(number)) => _ = self.first_operation.get_or_insert(number),
+            (true, None) => self.invalidate(),
+            (false, _) => {}
         }
     }
 
@@ -79,8 +89,14 @@ impl Conversation {
         if let Step::Taken | Step::Run(_) = step {
             watcher.into_iter().for_each(|it| self.note_record(turn.now.time, it));
             let (database, doubts) = (Some(self.database), self.plain.doubts);
-            let none =
-                Watched { words: Vec::new(), bytes: 0, database, doubts, is_unanswered: true };
+            let none = Watched {
+                words: Vec::new(),
+                bytes: 0,
+                database,
+                doubts,
+                is_unanswered: true,
+                first_operation: None,
+            };
             let watched = self.watched.get_or_insert_with(|| Box::new(none));
             watched.words.extend(pairs.map(<[u8]>::to_vec));
             watched.database.take_if(|first| *first != self.database);

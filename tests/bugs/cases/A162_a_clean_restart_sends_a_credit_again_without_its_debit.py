@@ -1,6 +1,6 @@
-"""A clean restart makes default ioredis on the session port commit a credit whose debit never ran.
+"""A clean restart makes default ioredis on the durable port commit a credit whose debit never ran.
 
-Promise: before SESSION BEGIN, a client that reconnects unseen makes no gap (P96, P8). A stop leaves a client nothing to repeat (P167).
+Promise: a stop leaves a client nothing to repeat, and refuses ioredis nothing unless it has a backlog (P167).
 Trigger: the node is stopped and started while a client sends a debit and its credit together every 20 ms, about 2 kB in all.
 With --control each trade has about 100 bytes.
 """
@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from rig.case import CONTROL, finish_timed, forbid, need, until
-from rig.client import DURABLE, PORT, Client
+from rig.client import DURABLE, Client
 from rig.cluster import start, start_up
 from rig.processes import spawn
 
@@ -23,7 +23,7 @@ process.stdin.resume().on("end", () => (clearInterval(load), client.ping().final
 """
 
 cluster = start_up()
-app = spawn(["node", "-e", APP, PORT, 10 if CONTROL else 1000], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+app = spawn(["node", "-e", APP, DURABLE, 10 if CONTROL else 1000], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 need(until(lambda: Client(DURABLE)("HLEN", "credits") > 20, 20), "the client did not trade")
 cluster.stop()
 start(cluster)

@@ -1,4 +1,4 @@
-"""A clean restart cuts a pipeline of default ioredis that is still arriving, and the command behind it commits.
+"""A clean restart cuts a pipeline of default node-redis that is still arriving, and the command behind it commits.
 
 Promise: before SESSION BEGIN, a client that reconnects unseen makes no gap (P96, P8).
 Trigger: over a link of 2 Mbit, the client sends a pipeline of debits and a credit behind it. Its node is stopped and started.
@@ -13,11 +13,10 @@ from rig.restarts import Restart
 
 DEBITS = 70_000
 APP = """
-const [, port, count] = process.argv, client = new (require("ioredis"))(Number(port)).on("error", () => {});
-client.once("ready", () => {
-  const debits = client.pipeline();
-  for (let debit = 0; debit < count; debit++) debits.decr("payer");
-  Promise.allSettled([debits.exec(), client.set("credit", count)]).then(() => process.exit());
+const [, port, count] = process.argv;
+require("redis").createClient({ socket: { host: "127.0.0.1", port } }).on("error", () => {}).connect().then((client) => {
+  const debits = Array.from({ length: count }, () => client.decr("payer"));
+  Promise.allSettled([...debits, client.set("credit", count)]).then(() => process.exit());
 });
 """
 

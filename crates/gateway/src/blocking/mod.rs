@@ -175,6 +175,7 @@ impl Conversation {
         let mut command = Vec::new();
         let parsed = encode(&mut command, Database::SHARDED, args)?;
         let is_write = parsed.is_write();
+        self.require_session_if(is_write && token.is_none())?;
         let is_too_late = token.is_none() && is_write && turn.may_be_given_up;
         let until = match parsed.timeout().filter(|_| self.blocked.is_none() && !is_too_late) {
             None => return Ok(None),

@@ -9,10 +9,10 @@ use std::net::SocketAddr;
 use tidemark_command::{Command, Database, Keys, Route, shard_of, slot_of};
 use tidemark_dpr::probe::planted;
 
+use super::Address;
 use super::old_lists::ListCheck;
 use super::random_picks::RandomPicks;
 use super::recorded_watches::RecordedWatches;
-use super::{Address, Library};
 use crate::conversation::Conversation;
 use crate::gaps::Touch;
 use crate::refusal::Refusal;
@@ -26,7 +26,8 @@ pub struct ClusterClient {
     pub wants_redirections: bool,
     /// A command has had `CLUSTERDOWN`, so those that came behind it must not run before it is resent.
     pub is_turned_away: bool,
-    pub library: Library,
+    /// The digest of its library's name, unless that library is steady.
+    pub unsteady_library: Option<blake3::Hash>,
     pub list_check: ListCheck,
     pub random_picks: RandomPicks,
     pub watches: RecordedWatches,
@@ -80,7 +81,15 @@ impl Conversation {
 
     /// Whether its sharded subscriptions stay when their shard leaves this worker.
     pub fn keeps_sharded_subscriptions(&self) -> bool {
-        self.cluster_client.as_ref().is_none_or(|client| client.library.unsubscribes_itself)
+        self.cluster_client.is_none() || self.library.unsubscribes_itself
+    }
+
+    /// Of all that two connections of one cluster client are known to share.
+    pub(super) fn client_digest(&self, library: &[u8; blake3::KEY_LEN]) -> u64 {
+        let name = self.client_name.as_deref().unwrap_or_default();
+        let names = format!("{} {} {name}", self.peer.ip().to_canonical(), self.user_name());
+        let digest = blake3::keyed_hash(library, names.as_bytes());
+        u64::from_le_bytes(*digest.as_bytes().first_chunk().expect("a hash is longer"))
     }
 
     /// If they do not, a later one is sent after the shard, as in Redis.

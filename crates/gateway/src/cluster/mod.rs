@@ -8,7 +8,6 @@
 mod admission;
 mod direct;
 mod hosting;
-mod library;
 mod old_lists;
 mod random_picks;
 mod recorded_watches;
@@ -20,7 +19,6 @@ use std::net::SocketAddr;
 pub use admission::{Applicant, ClusterClient, slot_for_clients};
 pub use direct::{Call, Round};
 pub use hosting::{Home, Host};
-pub use library::Library;
 pub use senior::{HANDOVER_SPAN, Rank};
 
 /// As Redis writes one, with no brackets round an IPv6 address.

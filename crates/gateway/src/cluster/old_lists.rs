@@ -28,8 +28,8 @@ pub struct ListCheck {
 
 impl Conversation {
     fn as_lister(&self) -> Option<u64> {
-        let library = &self.cluster_client.as_ref()?.library;
-        library.keeps_old_lists.then(|| self.client_digest(&[0; _]))
+        (self.cluster_client.is_some() && self.library.keeps_old_lists)
+            .then(|| self.client_digest(&[0; _]))
     }
 
     /// Its client is being given the slots.

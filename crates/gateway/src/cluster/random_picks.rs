@@ -76,7 +76,7 @@ impl Conversation {
         route: Route,
         args: &[&[u8]],
     ) -> Option<Result<Step, Refusal>> {
-        let client = self.cluster_client.as_mut().filter(|it| it.library.picks_at_random)?;
+        let client = self.cluster_client.as_mut().filter(|_| self.library.picks_at_random)?;
         let (Route::Slot(slot), home) = (route, turn.home?) else { return None };
         let (picks, now) = (&mut client.random_picks, turn.now.time);
         let shard = shard_of(slot, turn.view().settings.shards);

@@ -43,7 +43,7 @@ struct Ending {
 impl Conversation {
     /// `None` if the connection's watches need no records.
     pub fn as_watcher(&mut self, turn: &mut Turn, slot: u16) -> Option<Watcher> {
-        let library = turn.home.and(self.cluster_client.as_ref())?.library.unsteady?;
+        let library = turn.home.and(self.cluster_client.as_ref())?.unsteady_library?;
         let client = self.client_digest(library.as_bytes());
         let watches = &mut self.cluster_client.as_mut()?.watches;
         let mut draw = || turn.core.new_session().id().0 as u64;

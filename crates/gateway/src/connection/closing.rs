@@ -67,32 +67,24 @@ impl Connection {
     }
 
     fn repeats(&self) -> Repeats {
-        let Conversation {
-            silence,
-            listing,
-            stopping,
-            transaction,
-            watched,
-            refused_setups,
-            halt,
-            ..
-        } = &self.conversation;
+        let Conversation { library, stopping, transaction, watched, refused_setups, halt, .. } =
+            &self.conversation;
         // On another connection, the next commands would run without these.
         let is_guarded = transaction.is_some()
             || watched.is_some()
             || halt.is_some()
             || !refused_setups.is_empty();
         let was_patient = stopping.as_ref().is_some_and(|it| it.was_patient);
-        if (silence.keeps_replies() || was_patient) && !is_guarded {
+        if (library.keeps_replies || was_patient) && !is_guarded {
             Repeats::Unanswered
-        } else if listing.times_whole_write {
+        } else if library.times_whole_write {
             Repeats::Pipeline
         } else {
             Repeats::Unknown
         }
     }
 
-    fn input_state(&self) -> Input {
+    pub(super) fn input_state(&self) -> Input {
         let is_in_command = !self.input.bytes().is_empty() || self.parser.is_skipping();
         if !self.is_starved {
             Input::Waiting
@@ -127,7 +119,7 @@ impl Connection {
     }
 
     pub fn closes_once_it_has_read(&self) -> bool {
-        self.conversation.has_written_without_token && self.conversation.silence.keeps_replies()
+        self.conversation.has_written_without_token && self.conversation.library.keeps_replies
     }
 
     /// One that has not is about to, and a drained worker lets it. Some clients never retry a handshake.

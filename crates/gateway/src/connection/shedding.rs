@@ -24,7 +24,7 @@ impl Connection {
             is_overdue: self.deadlines.next().is_some_and(|due| due <= turn.now.time),
             has_timed_out: self.conversation.plain.timeouts.is_recent(turn),
             may_resend: self.conversation.may_resend,
-            must_be_read: self.conversation.listing.times_whole_write
+            must_be_read: self.conversation.library.times_whole_write
                 && self.conversation.port != Port::Fast,
         };
         let Some(kept_bytes) = self.intake.review(turn, self.input.bytes().len(), why) else {
@@ -32,7 +32,7 @@ impl Connection {
         };
         let may_wait = kept_bytes >= MAX_READ_AHEAD_BYTES
             && !why.is_backlogged
-            && !self.conversation.listing.times_whole_write;
+            && !self.conversation.library.times_whole_write;
         while self.input.bytes().len() > kept_bytes {
             if let Some(due) = self.deadlines.next().filter(|&due| may_wait && turn.now.time < due)
             {

@@ -35,6 +35,12 @@ pub fn changes_code(subcommand: &[u8]) -> bool {
     matches!(Keyword::of(subcommand).bytes(), b"LOAD" | b"DELETE" | b"FLUSH")
 }
 
+/// Whether it is one of the other forms of `SCRIPT` or `FUNCTION`, which count as writes only by their name.
+pub fn only_reads_code(args: &[&[u8]]) -> bool {
+    matches!(Keyword::of(args[0]).bytes(), b"SCRIPT" | b"FUNCTION")
+        && !args.get(1).is_some_and(|subcommand| changes_code(subcommand))
+}
+
 /// Whether it is a script, or a transaction with one. It must then be [annexed](Conversation::annex).
 #[inline]
 pub fn runs_scripts(command: Command) -> bool {

@@ -361,6 +361,9 @@ fn a_library_that_would_send_a_pipeline_again_has_its_excess_refused() {
             step(&mut rig);
             heard.extend(rig.read(id));
         }
+        if port == Port::Session {
+            assert_eq!(heard.split_off(SETS), ["-HALTED", "HALTED"], "the halt ends");
+        }
         assert_eq!((count(&heard, ":1"), count(&heard, "-")), (rig.ran, SETS - rig.ran));
         assert!(port != Port::Session || count(&heard[..rig.ran], ":1") == rig.ran);
     }

@@ -4,6 +4,7 @@
 mod blocking;
 mod bounds;
 mod chains;
+mod dismissal;
 mod gaps;
 mod halt;
 mod intake;
@@ -15,6 +16,7 @@ mod plain;
 mod refusals;
 mod repeat;
 mod replies;
+mod resenders;
 mod rig;
 mod scripts;
 mod setup;

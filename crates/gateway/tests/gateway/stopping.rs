@@ -164,7 +164,7 @@ fn stream_through_stop(rig: &mut Rig, id: ConnectionId, command: &str) -> Vec<St
 #[test]
 fn a_library_that_keeps_its_replies_and_never_pauses_is_let_go_before_any_refusal() {
     on_each_port(|rig, id| {
-        rig.say(id, "CLIENT SETINFO LIB-NAME ioredis");
+        rig.say(id, "CLIENT SETINFO LIB-NAME node-redis");
         assert_eq!(stream_through_stop(rig, id, "SET k"), vec![":1"; rig.ran]);
     });
 }
@@ -174,7 +174,7 @@ fn its_backlog_is_refused_since_it_would_drop_the_rest_of_a_pipeline() {
     for (is_served, replies) in [(true, ":1 :1 -INDOUBT"), (false, ":1 -INDOUBT -INDOUBT")] {
         let mut rig = Rig::new();
         let id = rig.connect_stock(Port::Session);
-        rig.say(id, "CLIENT SETINFO LIB-NAME ioredis");
+        rig.say(id, "CLIENT SETINFO LIB-NAME node-redis");
         rig.send(id, &format!("SET k {}", "x".repeat(1400)));
         rig.stop_gateway();
         for _ in 0..35 {

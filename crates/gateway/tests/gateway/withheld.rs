@@ -108,9 +108,7 @@ fn tokens_and_connections_that_ask_for_a_session_are_answered_from_memory() {
 #[test]
 fn nothing_but_session_begin_brings_answers_from_memory() {
     for (opening, is_withheld) in [
-        ("info", true),
         ("CLIENT SETINFO LIB-NAME redis-py", true),
-        ("INFO", true),
         ("info server", true),
         ("info; SESSION BEGIN", false),
         ("SESSION BEGIN; info", false),

@@ -59,7 +59,7 @@ def client_for(port, is_cluster):
 def call(number, port, is_cluster, commands):
     try:
         replies = describe(run(client_for(port, is_cluster), commands))
-    except GAVE_UP:
+    except (*GAVE_UP, redis.InvalidResponse):
         replies = [{"broken": True}] * len(commands)
     except Exception as error:
         replies = [{"error": f"redis-py raised {error!r}"}] * len(commands)

@@ -20,7 +20,7 @@ use rand::{Rng, SeedableRng};
 use tidemark_command::Reply;
 
 pub use self::library::{Library, LibraryName};
-use self::proxy::Proxy;
+use self::proxy::{Proxy, is_spare_error};
 use super::resp::{CLUSTER_DURABLE, CLUSTER_FAST, DURABLE, FAST, outcome, session_command};
 use super::{Habit, Records, Shared, token};
 use crate::history::{Ask, Outcome, SessionKind, SessionLog};
@@ -41,6 +41,10 @@ pub fn run(shared: &Shared, library: &Library, mut rng: SmallRng) -> Result<Reco
         uses.extend([(SessionKind::Fast, CLUSTER_FAST), (SessionKind::Durable, CLUSTER_DURABLE)]);
     }
     uses.retain(|&(_, above)| library.which != LibraryName::Glide || above >= CLUSTER_FAST);
+    // The session port refuses its writes.
+    uses.retain(|&(kind, _)| {
+        library.which != LibraryName::Ioredis || kind != SessionKind::Connection
+    });
     let proxies =
         uses.into_iter().map(|(kind, above)| Proxy::new(shared, &library.name, kind, above));
     let proxies: Vec<_> = proxies.collect::<Result<_, _>>()?;
@@ -102,6 +106,10 @@ impl Client<'_> {
     /// Ends the proxy's wait for a command, and objects unless the library passed on its last reply.
     fn confirm(self, words: &[String], given: Option<Reply>) -> Option<Result<Reply, String>> {
         let (last, given) = (self.proxy.forget(words), given?);
+        // It answers no command, and comes just before the library drops the connection.
+        if is_spare_error(&given) {
+            return None;
+        }
         Some(match last {
             Some(last) if is_faithful(&given, &last) => Ok(last),
             _ => Err(format!("{} gave {given:?} for {words:?}, not {last:?}", self.library.name)),

@@ -11,7 +11,7 @@
 //! run, and before it is delivered, which it then is long after the client has sent it again.
 
 use std::collections::VecDeque;
-use std::io::{self, BufReader, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::mem::{discriminant, replace, take};
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::atomic::AtomicU64;
@@ -103,6 +103,13 @@ enum End {
     Proxy,
     Gateway,
     Client,
+    /// The gateway has made the client hang up, to end a halt.
+    Dismissal,
+}
+
+/// Whether it is the `HALTED` that comes before the invalid RESP which ends a halt.
+pub fn is_spare_error(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(it) if it.starts_with("HALTED") && it.ends_with("failed; reconnect"))
 }
 
 impl<'a> Proxy<'a> {
@@ -314,6 +321,9 @@ impl<'a> Proxy<'a> {
         loop {
             let start = bytes.len();
             let Ok(reply) = read_value(&mut input, &mut bytes) else { return End::Gateway };
+            if is_spare_error(&reply) {
+                return self.pass_on_dismissal(connection, bytes.as_slice().chain(input));
+            }
             let is_listing =
                 matches!(connection.state.lock().unwrap().asked.front(), Some(Asked::Slots));
             if is_listing || redirection(&reply).is_some() {
@@ -332,6 +342,19 @@ impl<'a> Proxy<'a> {
                 let _ = (&connection.client).write_all(&take(&mut bytes));
             }
         }
+    }
+
+    /// The gateway ends a halt. The library is to hang up when it reads `rest`, which is not RESP.
+    fn pass_on_dismissal(&self, connection: &Connection, mut rest: impl Read) -> End {
+        let (mut state, now) = (connection.state.lock().unwrap(), self.shared.now());
+        if self.kind != SessionKind::Connection {
+            state.log.record(now, now, Ask::Info, Outcome::Error("a halt with no session".into()));
+        }
+        drop(state);
+        self.blame(connection, End::Dismissal);
+        // Either side's end stops this.
+        let _ = io::copy(&mut rest, &mut &connection.client);
+        End::Dismissal
     }
 
     /// Returns whether the reply is to one of the application's commands.

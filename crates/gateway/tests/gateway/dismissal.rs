@@ -1,0 +1,109 @@
+//! How a halt before `SESSION BEGIN` ends.
+
+use tidemark_command::Reply;
+use tidemark_gateway::{ConnectionId, Port};
+use tidemark_proto::Outcome;
+
+use crate::rig::{OP_TIMEOUT_MS, Rig};
+
+const INVALID: &str = "-HALTED HALTED";
+
+fn connect(library: &str) -> (Rig, ConnectionId) {
+    let mut rig = Rig::new();
+    let id = rig.connect_stock(Port::Session);
+    rig.say(id, &format!("CLIENT SETINFO LIB-NAME {library}"));
+    (rig, id)
+}
+
+/// Lets the first of `commands` time out, and returns the codes of what the client then hears.
+fn halt(rig: &mut Rig, id: ConnectionId, commands: &str) -> String {
+    rig.send(id, commands);
+    rig.pass_ms(OP_TIMEOUT_MS);
+    rig.pass_ms(OP_TIMEOUT_MS);
+    rig.hear_codes(id)
+}
+
+#[test]
+fn a_library_that_repeats_pipelines_is_made_to_hang_up_and_nothing_more_runs() {
+    let (mut rig, id) = connect("redis-py");
+    rig.send(id, "DECR {a}; INCR {b}");
+    rig.respond(Outcome::OutOfMemory, &Reply::Nil);
+    assert_eq!(rig.hear_codes(id), format!("-OOM -HALTED {INVALID}"));
+    assert_eq!(rig.say(id, "SESSION RESET; INCR {b}"), "");
+    rig.pass_ms(100_000);
+    assert!(rig.requests().is_empty() && !rig.gateway.is_finished(id));
+    rig.gateway.handle_end(id);
+    assert!(rig.hear(id).is_empty() && rig.gateway.is_finished(id));
+}
+
+#[test]
+fn only_tested_libraries_are_disconnected() {
+    for (library, is_closed) in
+        [("node-redis", true), ("ioredis", true), ("Lettuce", false), ("jedis", false)]
+    {
+        let (mut rig, id) = connect(library);
+        assert_eq!(halt(&mut rig, id, "GET {a}; GET {b}").split(' ').nth(1), Some("-HALTED"));
+        assert_eq!(rig.gateway.is_finished(id), is_closed, "{library}");
+    }
+}
+
+#[test]
+fn node_redis_is_not_disconnected_while_it_may_hold_the_rest_of_a_pipeline() {
+    let (mut rig, id) = connect("node-redis");
+    assert_eq!(halt(&mut rig, id, &format!("SET {{a}} {}", "x".repeat(2000))), "-INDOUBT");
+    for _ in 0..2 {
+        assert!(!rig.gateway.is_finished(id));
+        assert_eq!(rig.say_codes(id, "INCR {b}"), "-INDOUBT");
+    }
+    assert!(rig.gateway.is_finished(id));
+}
+
+#[test]
+fn a_begun_session_stays_halted() {
+    let (mut rig, id) = connect("redis-py");
+    assert_eq!(halt(&mut rig, id, "SESSION BEGIN; INCR {a}"), "+OK -INDOUBT");
+    assert_eq!(rig.say_codes(id, "GET {a}"), "-HALTED");
+}
+
+#[test]
+fn it_waits_for_the_end_of_a_transaction_or_a_watch() {
+    let (mut rig, id) = connect("redis-py");
+    assert_eq!(halt(&mut rig, id, "INCR {a}; MULTI"), "-INDOUBT +OK");
+    assert_eq!(rig.say_codes(id, "DISCARD"), format!("+OK {INVALID}"));
+
+    let (mut rig, id) = connect("redis-py");
+    rig.send(id, "WATCH {a}");
+    rig.serve();
+    rig.commit();
+    rig.publish();
+    assert_eq!(halt(&mut rig, id, "INCR {a}"), ":1 -INDOUBT");
+    assert_eq!(rig.say_codes(id, "UNWATCH"), format!("+OK {INVALID}"));
+}
+
+#[test]
+fn a_failed_watch_holds_only_a_library_that_may_not_have_awaited_it() {
+    let (mut rig, id) = connect("redis-py");
+    assert_eq!(halt(&mut rig, id, "WATCH {a}"), format!("-INDOUBT {INVALID}"));
+    let (mut rig, id) = connect("node-redis");
+    assert_eq!(halt(&mut rig, id, "WATCH {a}"), "-INDOUBT");
+    assert!(!rig.gateway.is_finished(id));
+}
+
+#[test]
+fn a_watch_whose_commit_did_not_come_has_failed() {
+    let (mut rig, id) = connect("redis-py");
+    rig.send(id, "WATCH {a}");
+    rig.serve();
+    rig.pass_ms(OP_TIMEOUT_MS);
+    rig.pass_ms(OP_TIMEOUT_MS);
+    assert_eq!(rig.hear_codes(id), format!("-INDOUBT {INVALID}"));
+}
+
+#[test]
+fn a_resender_that_wrote_before_it_gave_its_name_is_not_disconnected() {
+    let mut rig = Rig::new();
+    let id = rig.connect_stock(Port::Session);
+    assert_eq!(halt(&mut rig, id, "DECR {a}; CLIENT SETINFO LIB-NAME ioredis"), "-INDOUBT +OK");
+    assert_eq!(rig.say_codes(id, "INCR {b}"), "-NOSESSION");
+    assert!(!rig.gateway.is_finished(id));
+}
