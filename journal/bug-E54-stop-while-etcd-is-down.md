@@ -1,6 +1,6 @@
 # E54. A clean stop while etcd is down loses answered writes
 
-**Open only where no coordinator can lead without etcd,** since [entry 246](246-a-stop-without-etcd.md). An independent check of the fixes for clean stops found it, on real processes. 253b789 does the same.
+**Fixed** in three steps, of which the last is [entry 741](741-a-stop-that-no-leader-sees.md). An independent check of the fixes for clean stops found it, on real processes. 253b789 does the same.
 
 **How it showed.** etcd's members were stopped, and the nodes were stopped up to 4 s later. The next start rolled back, and 4 to 236 answered writes were lost in each of 13 runs. That breaks P52.
 Sessions were told, and nothing that was committed was lost. Machines that run both did this at every shutdown, until `deploy/tidemark.service` was ordered after `etcd.service`.
@@ -9,7 +9,7 @@ A sibling was suspected from reading, and then shown. A stopping leader hands ov
 
 **Cause.** Nothing commits without a leader and its store. A stopping worker waited for 4 s, and then left with the only knowledge of what it had run.
 
-## What is fixed
+## Last reports
 
 A stopping worker whose lease has ended, or has not been renewed for 2 s, sends its last reports to every coordinator, each second. One that comes to lead commits them, and releases the shards itself (`leader/stops.rs`).
 So one node may be stopped while etcd is down, if one of the others then leads. Coordinators keep those reports only in memory, so a snapshot of the disks has none.
@@ -37,7 +37,7 @@ That reopened [A31](bug-A31-snapshot-while-no-shard-serves.md) and [A35](bug-A35
 3. The snapshot was started. The adopter was asked to flush for the rollback, which closed its shard through the version of the lost debit.
 
 The token was told that its debit was committed in 15 of at most 40 starts of five nodes. A rollback at a stop is far less bad, so the file is gone. No release wrote one.
-`a_start_from_disks_commits_no_version_of_a_worker_that_gave_up_waiting` in `sim/tests/stops.rs` guards against its return, and fails with the file. In the independent check's case, the token now got `ROLLBACK` in 30 starts of 30, or `BADTOKEN` if the original had moved on.
+`a_start_from_disks_commits_no_later_version_of_a_worker_that_gave_up_waiting` in `sim/tests/stops.rs` guards against its return, and fails with the file. In the independent check's case, the token now got `ROLLBACK` in 30 starts of 30, or `BADTOKEN` if the original had moved on.
 In the first rerun of that case, the original was not healthy 40 s after the node's return, on a heavily loaded machine. Its logs were not kept, and over 70 more runs did not repeat it. The cause is unknown.
 
 Two smaller repairs were considered. By reading, neither is enough.
@@ -61,12 +61,10 @@ The independent check judged the tests that the fix had changed to be as strict 
 A stopping leader that leaves shards in service now stays as a standby, for up to 4 s, until it hears that another leads. If none does, it claims again and releases every shard.
 That fixes the sibling above, and `a_stop_beside_a_successor_that_keeps_dying_costs_no_rollback` now passes. A leader's stop takes longer by its successor's claim.
 
-## What is left
+## No leader at all
 
-A stop now waits for a coordinator to [do without etcd](246-a-stop-without-etcd.md). None can under `up`, or with one copy and fewer than three witnesses. Nor can one if the leader itself has died, and the rest keep dying.
-Then, if every coordinator is stopped too, nobody knows what the workers had run, and the next start rolls back.
+A stop then came to wait for a coordinator to [do without etcd](246-a-stop-without-etcd.md). None can under `up`, or with one copy and fewer than three witnesses. Nor can one if the leader itself has died, and the rest keep dying.
 
-In the first two cases only etcd can show that a disk has gone back ([A26](bug-A26-old-disk-while-etcd-is-down.md)). To commit without it would trade a rollback that sessions are told of for a loss that they are not.
-A worker could otherwise only wait for ever, or keep the file that was undone above. Neither was built.
+There the workers now save their reports, and the next leader commits them in the cut that ends the world-line. [Entry 741](741-a-stop-that-no-leader-sees.md) says why that misleads no token after a snapshot, and what it leaves.
 
-`a_stop_of_a_cluster_that_needs_its_store_costs_no_rollback_while_that_is_away` in `sim/tests/stops.rs` is expected to fail.
+**Tests.** `sim/tests/saved_reports.rs`, and the case `E54`, which plays each of those shapes on real processes.

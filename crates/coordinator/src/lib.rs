@@ -24,6 +24,7 @@ mod lost;
 mod members;
 mod messages;
 mod record;
+mod report_exchange;
 mod rewind;
 mod sealing;
 mod site;
@@ -57,6 +58,7 @@ use self::leader::{Admission, Leader, SignsOfLife};
 use self::leaderless::Leaderless;
 use self::log_checks::LogChecks;
 pub use self::record::copies_on_record;
+use self::report_exchange::ReportExchange;
 pub use self::rewind::Rewind;
 pub use self::sealing::SealingKey;
 pub use self::site::Site;
@@ -89,6 +91,7 @@ pub struct Coordinator {
     ask_to_stay_at: Time,
     /// The latest from each worker that has stopped with no leader at work, for whenever this one leads.
     last_reports: BTreeMap<WorkerId, LastReports>,
+    exchange: ReportExchange,
     colleagues: Colleagues,
     role: Role,
     request: Option<StoreRequest>,
@@ -124,6 +127,7 @@ impl Coordinator {
             signs: SignsOfLife::new(),
             ask_to_stay_at: Time::default(),
             last_reports: BTreeMap::new(),
+            exchange: ReportExchange::default(),
             role: Role::Standby(Box::new(Standby::new(now.time, None))),
             request: None,
             is_store_busy: false,
@@ -205,6 +209,7 @@ impl Coordinator {
         tracing::info!(revision = record.view.revision.0, "leading");
         let mut leader = Leader::new(self.config.clone(), record, witnesses, vigil, now);
         self.last_reports.values().for_each(|last| leader.handle_last_reports(now.time, last));
+        self.exchange.all().for_each(|saved| leader.handle_saved_reports(saved));
         leader.set_store_problem(self.fallback.problem(), self.fallback.fewest_witnesses());
         if self.is_stopping {
             reached("coordinator: leads again, since no successor has");

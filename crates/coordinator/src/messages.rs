@@ -4,7 +4,7 @@ use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Now, Time};
 use tidemark_proto::{
     Bundle, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, Encoded, Link,
-    NameDigest, NamedQuestion, NodeToCoordinator, OperatorToCoordinator, Probe, Risk,
+    NameDigest, NamedQuestion, NodeToCoordinator, OperatorToCoordinator, Probe, Risk, SavedReports,
 };
 
 use crate::{Coordinator, Role, wrong_disk};
@@ -25,6 +25,18 @@ impl Coordinator {
             self.links.send(link, &probe);
         } else {
             self.close(link);
+        }
+    }
+
+    fn handle_saved_reports(&mut self, saved: SavedReports) {
+        let mut local = self.newest_links.iter().filter(|(it, _)| it.node == self.config.node);
+        let keeper = local.find(|&(worker, link)| {
+            matches!(self.visitors.get(link), Some(Some(join)) if join.worker == *worker)
+        });
+        let keeper = keeper.map(|(_, &link)| link);
+        let news = self.exchange.handle_reports(saved, keeper, &mut self.links);
+        if let (Some(saved), Role::Leader(leader)) = (news, &mut self.role) {
+            leader.handle_saved_reports(saved);
         }
     }
 
@@ -107,12 +119,17 @@ impl Coordinator {
                 if let Role::Leader(leader) = role {
                     leader.handle_last_reports(now, &last);
                 }
+                self.handle_saved_reports(SavedReports { last: last.clone(), is_final: true });
+                let workers =
+                    self.visitors.iter().filter_map(|(&link, it)| it.as_ref().map(|_| link));
+                self.exchange.ask(now, last.detour.worldline, workers, &mut self.links);
                 self.last_reports.insert(last.detour.worker, last);
                 let others_agree = self.do_others_lack_a_leader(now);
                 if self.may_fall_back() && self.fallback.handle_stop(now, others_agree) {
                     self.ask_workers_to_stay(now);
                 }
             }
+            (NodeToCoordinator::SavedReports(saved), _) => self.handle_saved_reports(saved),
             (NodeToCoordinator::Leaderless, _) => {
                 if let Some(Some(join)) = self.visitors.get(&link) {
                     self.leaderless.note_node(now, join.worker.node);

@@ -76,8 +76,8 @@ pub use mirror::{
 };
 pub use postings::{Post, Posting, PostingId, Postings};
 pub use progress::{
-    Detour, LastReports, Mirroring, ProgressReport, RenewalRequest, ShardReport, ShardState, Stage,
-    WorkerMemory,
+    Detour, LastReports, Mirroring, ProgressReport, RenewalRequest, SavedReports, ShardReport,
+    ShardState, Stage, WorkerMemory,
 };
 pub use questions::{Deletions, LogCheck, LogFault, Survey};
 pub use readings::{Latencies, Lost, LostCounts, Readings};

@@ -16,8 +16,8 @@ use crate::{
     Dispute, Feed, Figures, FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Job, Join,
     KeptOffer, LastReports, Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream,
     Outline, Point, Probe, ProgressReport, Published, Readings, RenewalRequest, RestoreId,
-    RestoreStep, Revision, Risk, Show, StepResults, Steps, StopMirror, Survey, Term, ToMirror,
-    Verdict, WaiterId, WorkerId,
+    RestoreStep, Revision, Risk, SavedReports, Show, StepResults, Steps, StopMirror, Survey, Term,
+    ToMirror, Verdict, WaiterId, WorkerId,
 };
 
 macro_rules! kinds {
@@ -159,7 +159,7 @@ pub enum WorkerToWorker {
 /// From a worker, unless it says otherwise.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeToCoordinator {
-    /// First on every link. A standby keeps it until it leads.
+    /// First on every link, but for `SavedReports`. A standby keeps it until it leads.
     Join(Join),
     /// The worker could not fill in the outline. Its feed will start with the whole view.
     GetView,
@@ -199,6 +199,8 @@ pub enum NodeToCoordinator {
     Offers(Vec<KeptOffer>),
     /// A worker's heartbeat to one coordinator, with each sign: that one echoes, but answers no [`Probe`].
     ProbeLost(WorkerId),
+    /// Before a `Join`, those that the worker keeps. Or its own, after `AskForReports`.
+    SavedReports(SavedReports),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -263,6 +265,11 @@ pub enum CoordinatorToNode {
     /// A relay to the heartbeats that use it: this coordinator echoes, but answers no [`Probe`].
     ProbeLost(SocketAddr),
     Census(Census),
+    /// Any coordinator, while it gets `LastReports`: if no leader is at work, open this version and
+    /// send `SavedReports`.
+    AskForReports(WorldLine, Version),
+    /// Any coordinator to a worker of its own node: keep these, and leave them on the disk at a stop.
+    SaveReports(SavedReports),
 }
 
 /// Each gets one [`CoordinatorToOperator`].

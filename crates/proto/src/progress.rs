@@ -8,7 +8,8 @@ use tidemark_dpr::{
 };
 
 use crate::{
-    ChainCounts, CopyStatus, GatewayReport, KeyCount, LostCounts, Readings, Revision, WorkerId,
+    ChainCounts, CopyStatus, GatewayReport, KeyCount, LostCounts, Readings, Revision, View,
+    WorkerId,
 };
 
 /// A request for a lease, which the grant repeats. The lease runs from `sent`.
@@ -97,8 +98,32 @@ pub struct Detour {
 pub struct LastReports {
     /// With every report above the cut.
     pub detour: Detour,
-    /// The epochs that will run nothing more, each with its last version that holds an operation.
+    /// Its epochs, each with its last version that holds an operation.
     pub ends: Vec<(ShardId, Epoch, Version)>,
+    /// By its own clock.
+    pub made_at: Time,
+}
+
+/// A worker's reports, as they are kept on disks through a stop that no leader sees.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedReports {
+    pub last: LastReports,
+    /// The worker was stopping. Otherwise it may since have run more, and its `ends` show nothing.
+    pub is_final: bool,
+}
+
+impl SavedReports {
+    /// Whether their process is on record, and their world-line has not ended.
+    pub fn applies_to(&self, view: &View) -> bool {
+        let Detour { worker, incarnation, worldline, .. } = self.last.detour;
+        worldline == view.frontier.worldline
+            && view.layout.member(worker).is_some_and(|it| it.incarnation == incarnation)
+    }
+
+    /// Of two that one process has made.
+    pub fn is_later_than(&self, other: &SavedReports) -> bool {
+        (self.is_final, self.last.made_at) > (other.is_final, other.last.made_at)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -82,6 +82,7 @@ pub use self::log_checks::LogReader;
 use self::mirrors::{Feeder, MirrorHost};
 use self::ownership::Ownership;
 use self::publisher::Publisher;
+pub use self::reporting::ReportFile;
 use self::reporting::{Reporter, Sources};
 use self::requests::{Batch, Requests};
 use self::shard::Shard;
@@ -180,6 +181,19 @@ impl Worker {
     pub fn with_tail(mut self, memory: Box<dyn TailMemory>, now: Now) -> Worker {
         self.ownership.open_tail(memory, now.time);
         self
+    }
+
+    /// Takes what its node's workers left on the disk at their last stop. Call it before any event.
+    #[must_use]
+    pub fn with_saved_reports(mut self, saved: ReportFile) -> Worker {
+        self.reporter.saved = saved;
+        self
+    }
+
+    /// What the driver must write once this worker has stopped.
+    pub fn reports_to_save(&mut self, now: Now) -> &ReportFile {
+        let has_given_up = self.has_given_up();
+        self.reporter.finish(&mut self.cx, now.time, has_given_up)
     }
 
     /// Everything leaves by [`links`](Self::links) or [`poll_disk`](Self::poll_disk), and both do
@@ -543,6 +557,11 @@ impl Worker {
             mark: config.mark,
             tails: self.ownership.tail.iter().flat_map(|tail| tail.offers()).collect(),
         };
+        // These come first, since the join may set off the rollback that needs them.
+        self.reporter.saved.drop_spent(view.as_ref());
+        for saved in self.reporter.saved.all() {
+            links.send(link, &NodeToCoordinator::SavedReports(saved.clone()));
+        }
         links.send(link, &NodeToCoordinator::Join(join));
     }
 

@@ -306,6 +306,10 @@ impl Worker {
             }
             Some(CoordinatorToNode::StopMirror(order)) => self.mirror.handle_stop(cx, now, order),
             Some(CoordinatorToNode::StillNeeded) => self.shutdown.handle_still_needed(now),
+            Some(CoordinatorToNode::AskForReports(_, highest)) => {
+                self.reporter.handle_ask(cx, now, highest)
+            }
+            Some(CoordinatorToNode::SaveReports(saved)) => self.reporter.saved.add(saved),
             Some(CoordinatorToNode::MayExit) => self.shutdown.handle_may_exit(),
             Some(CoordinatorToNode::KeepRoomFor(bytes)) => self.space.keep_room_for(bytes, now),
             Some(CoordinatorToNode::OthersMayLog(bytes)) => {

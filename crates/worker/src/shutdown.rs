@@ -3,6 +3,8 @@
 //!
 //! While a shard's committed data is only in this worker's memory, the worker keeps running,
 //! however long it takes to refill a copy.
+//!
+//! If nothing commits, it gives up waiting, and leaves a [`ReportFile`](crate::ReportFile) for the next leader.
 
 use std::time::Duration;
 
@@ -13,7 +15,7 @@ use tidemark_proto::Phase;
 use super::context::{Context, Timer};
 use super::copies::ReplicaHost;
 use super::ownership::Ownership;
-use super::reporting::send_last_reports;
+use super::reporting::{is_leader_at_work, send_last_reports};
 use super::shard::Shard;
 use super::witness::Witness;
 
@@ -22,6 +24,8 @@ use super::witness::Witness;
 const STOP_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long it then stays, so that the witnesses can be changed and its last messages leave.
 const STOP_LINGER: Duration = Duration::from_millis(150);
+/// With no leader, others answer until their leases end, and then need its copies to persist that.
+const STAY_PAST_LEASE: Duration = Duration::from_secs(3);
 /// Those that it sends as it exits may be lost, along with a relay that is stopping too.
 const LAST_REPORTS_EVERY: Duration = Duration::from_secs(1);
 
@@ -32,6 +36,8 @@ pub(super) struct Shutdown {
     /// Once it is stopping, when it gives up waiting.
     stop_at: Option<Time>,
     last_reports_at: Time,
+    /// It has found no leader at work, and has put off giving up until its lease is over.
+    has_lacked_leader: bool,
     /// The leader has said that no shard needs it.
     may_exit: bool,
     /// Since when it has had nothing to wait for.
@@ -88,6 +94,12 @@ impl Shutdown {
         if is_needed && is_wanted {
             let deadlines = cx.shards.iter().map(|shard| shard.reported.1 + STOP_TIMEOUT);
             *stop_at = deadlines.fold(*stop_at, Time::max);
+            if !is_leader_at_work(cx, now)
+                && !std::mem::replace(&mut self.has_lacked_leader, true)
+                && !planted("wait out a long lease")
+            {
+                *stop_at = (*stop_at).max(cx.uplink.lease_until() + STAY_PAST_LEASE);
+            }
         }
         let linger = if witness.is_noting() { STOP_TIMEOUT } else { STOP_LINGER };
         let is_due = host.is_closing()

@@ -18,6 +18,7 @@ use super::disks::Disks;
 use super::failures::Sickness;
 use super::large_cluster::Allowance;
 use super::roster::{Roster, Vigil};
+use super::saved_reports::Saved;
 use crate::CoordinatorConfig;
 use crate::domains::Domains;
 
@@ -109,6 +110,7 @@ pub(super) struct Context {
     /// By shard.
     pub heard: Vec<Heard>,
     pub preloads: Preloads,
+    pub saved: Saved,
     pub finder: CutFinder,
     /// When the oldest report that no search has seen arrived.
     pub unsearched_since: Option<Time>,
@@ -149,6 +151,7 @@ impl Context {
             disks: Disks::new(config.mark_seed()),
             heard: vec![Heard::default(); view.settings.shards],
             preloads: Preloads::default(),
+            saved: Saved::default(),
             finder,
             unsearched_since: None,
             highest: view.frontier.cut.highest().next(),

@@ -38,6 +38,7 @@ mod resignation;
 mod retention;
 mod rollback;
 mod roster;
+mod saved_reports;
 mod space;
 mod status;
 mod stops;
@@ -53,7 +54,7 @@ use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
     ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions, Detour, DiskState, Join,
     KeptOffer, LastReports, Lateness, Link, Links, NewStream, OperatorToCoordinator,
-    ProgressReport, Revision, Risk, Show, Term, Verdict, WorkerId,
+    ProgressReport, Revision, Risk, SavedReports, Show, Term, Verdict, WorkerId,
 };
 
 pub use self::admission::ALREADY_RUNNING;
@@ -351,6 +352,10 @@ impl Leader {
 
     pub fn handle_last_reports(&mut self, now: Time, last: &LastReports) {
         self.commits.handle_last_reports(&mut self.cx, now, last);
+    }
+
+    pub fn handle_saved_reports(&mut self, saved: &SavedReports) {
+        saved_reports::Saved::note(&mut self.cx, saved);
     }
 
     pub fn handle_freeing(&mut self, now: Time, worker: WorkerId) {

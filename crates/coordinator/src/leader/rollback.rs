@@ -4,7 +4,8 @@
 //! Workers are asked to flush: to stop, and persist what they have. Every version that does not
 //! depend on a lost one then falls inside the greatest cut, and its sessions notice nothing. Under
 //! dense traffic everything depends on the failed shards, so nobody is waited for. That is unless
-//! their mirrors make offers, which meet every dependency on them.
+//! their mirrors make offers, which meet every dependency on them, as do the
+//! [reports that a stopped worker has saved](super::saved_reports).
 //!
 //! 1. A shard *fails* when its worker is given up on, or comes back without its tail, or reports
 //!    that its disks have stalled for too long.
@@ -29,6 +30,7 @@ use super::context::Context;
 use super::failures::{LOST_ITS_COPIES, blame, failed_shards, is_loss, may_more_have_failed};
 use super::mirrors::expects_offer;
 use super::placement::Placer;
+use super::saved_reports;
 use super::status::MAX_ROLLBACKS;
 
 /// How long a rollback waits for disks, to spare more.
@@ -82,7 +84,7 @@ impl Failure {
                 .is_met_by(whole.filter(|&it| survives(layout.worker_on(it, shard))))
         };
         let can_report = |shard: ShardId| match self.shards.contains(&shard) {
-            true => expects_offer(cx, now, shard),
+            true => may_be_kept(cx, now, shard),
             false => survives(layout.owner(shard)),
         };
         self.has_asked
@@ -134,6 +136,7 @@ impl Rollbacks {
             Some(failure) => failure,
             None if failed.is_empty() => return false,
             None if is_gathering(cx, now.time)
+                || saved_reports::are_more_awaited(cx, now.time, &failed)
                 || (now.time - noticed_at < cx.view.settings.lease
                     && may_more_have_failed(cx, now.time, &failed)) =>
             {
@@ -178,7 +181,7 @@ fn begin_failure(cx: &Context, now: Time, failed: &[(ShardId, &str)]) -> Failure
     let layout = &cx.view.layout;
     let shards: BTreeSet<ShardId> = failed.iter().map(|&(shard, _)| shard).collect();
     let unmirrored: BTreeSet<_> =
-        shards.iter().copied().filter(|&shard| !expects_offer(cx, now, shard)).collect();
+        shards.iter().copied().filter(|&shard| !may_be_kept(cx, now, shard)).collect();
     let may_be_spared = |shard: &ShardId| {
         let mut runs = cx.heard[shard.index()].deps.runs();
         let is_failed = |run: std::ops::Range<usize>| {
@@ -193,6 +196,11 @@ fn begin_failure(cx: &Context, now: Time, failed: &[(ShardId, &str)]) -> Failure
     let awaited = owners.filter(|&worker| is_connected(cx, worker)).collect();
     let (causes, flushed) = (BTreeMap::new(), BTreeSet::new());
     Failure { shards, causes, awaited, has_asked: false, flushed, began: now }
+}
+
+/// Whether all that a failed shard has answered may yet be committed.
+fn may_be_kept(cx: &Context, now: Time, shard: ShardId) -> bool {
+    expects_offer(cx, now, shard) || saved_reports::end_of(cx, shard).is_some()
 }
 
 fn is_connected(cx: &Context, worker: WorkerId) -> bool {
@@ -214,6 +222,7 @@ fn log_missing_offers(cx: &Context, failed: &BTreeSet<ShardId>) {
 
 /// The recovery cut, the new world-line and the failed shards' fate all go in one swap.
 fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failure) {
+    let reaches = saved_reports::report(cx, &failure.shards);
     // A flushed shard runs nothing more, so it holds back nobody who rounded up to it.
     let is_flushed = |shard: &ShardId| {
         !failure.shards.contains(shard) && failure.flushed.contains(&cx.view.layout.owner(*shard))
@@ -226,7 +235,11 @@ fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failu
     let ended: Vec<_> = cx.in_service().filter(|&it| cx.last_version(it).is_some()).collect();
     ended.iter().for_each(|&shard| cx.finder.close(shard, cx.highest));
     failure.shards.extend(ended);
-    cx.find_cut();
+    cx.unsearched_since = None;
+    if cx.finder.advance() {
+        reaches.iter().for_each(|reach| reach.give_back_empty_numbers(cx));
+        cx.decide_cut();
+    }
     let (ended, cut) = (cx.view.frontier.worldline, cx.finder.cut().clone());
     if now.time - failure.began >= FULL_FLUSH_TIMEOUT {
         tracing::warn!("the flush took too long, so work on other machines may be rolled back too");
@@ -235,6 +248,8 @@ fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failu
     // An owner cannot undo a part of a version, so a shard that is still held is loaded again.
     let has_held = cut.held().len() > 0;
     failure.shards.extend(cut.held().filter(|_| !planted("a held shard keeps its version")));
+    let owners = failure.shards.iter().filter(|&&it| saved_reports::end_of(cx, it).is_some());
+    let stopped: BTreeSet<_> = owners.map(|&shard| cx.view.layout.owner(shard)).collect();
     cx.finder.roll_back();
     cx.heard.iter_mut().for_each(|heard| heard.deps = Deps::default());
     cx.highest = cx.finder.cut().highest().next();
@@ -249,11 +264,12 @@ fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failu
         placer.assign(cx, now.time, shard, cx.view.layout.shards[shard.index()].owner);
     }
     failure.causes.iter().for_each(|(&worker, cause)| blame(cx, now.time, worker, cause));
-    let causes = failure
-        .causes
-        .iter()
-        .take(MAX_LOGGED_CAUSES)
-        .map(|(worker, cause)| format!("{worker} {cause}"));
+    let causes = failure.causes.iter().take(MAX_LOGGED_CAUSES).map(|(worker, cause)| match stopped
+        .contains(worker)
+    {
+        true => format!("{worker} stopped with no leader, and saved what it had answered"),
+        false => format!("{worker} {cause}"),
+    });
     let causes = causes.collect::<Vec<_>>().join(", ");
     tracing::warn!(
         worldline = ended.next().0,

@@ -17,6 +17,7 @@
 //!
 //! While nothing can commit, a stopping worker leaves its last reports with the coordinators, in case one
 //! of them comes to lead. It gives up waiting, unless one may soon [do without the store](crate::fallback).
+//! It then [saves them on its disk](super::saved_reports), since the coordinators may be stopped too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

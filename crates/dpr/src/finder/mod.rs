@@ -171,6 +171,12 @@ impl CutFinder {
         );
     }
 
+    /// Lowers a shard to `last`, above which its numbers in the cut hold no operation. Nobody may have
+    /// heard of those, and the world-line must end at this cut.
+    pub fn give_back(&mut self, shard: ShardId, last: Version) {
+        self.cut.set_end(shard, Seq::whole(last));
+    }
+
     /// Freezes a shard at the cut, or lets it go on. Freezing is safe only at a rollback, or once
     /// everything that the shard ran is in the cut.
     pub fn set_in_service(&mut self, shard: ShardId, in_service: bool) {

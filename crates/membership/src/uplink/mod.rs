@@ -395,7 +395,11 @@ impl Uplink {
                 self.route_of(link).into_iter().for_each(|route| route.handle_show(now));
                 return Some(message);
             }
-            CoordinatorToNode::CheckLog(_) | CoordinatorToNode::StillNeeded => {
+            CoordinatorToNode::AskForReports(of, _) if Some(of) != worldline => {}
+            CoordinatorToNode::CheckLog(_)
+            | CoordinatorToNode::StillNeeded
+            | CoordinatorToNode::AskForReports(..)
+            | CoordinatorToNode::SaveReports(_) => {
                 return Some(message);
             }
             CoordinatorToNode::HearsMore(node) => {

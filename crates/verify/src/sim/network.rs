@@ -209,6 +209,12 @@ impl Network {
         self.ends[socket.0].owner
     }
 
+    /// They would otherwise still arrive, even at a machine that was off when they were sent.
+    #[cfg(test)]
+    pub fn lose_packets_of_ended_processes(&mut self) {
+        self.ends.iter_mut().filter(|end| end.owner.is_none()).for_each(|end| end.outbound.clear());
+    }
+
     /// Holds up every connection that a host has now, as a firewall that forgot them would. New
     /// ones work.
     pub fn black_hole(&mut self, host: Host, until: Time) {

@@ -58,6 +58,7 @@ mod ports;
 mod queues;
 mod relays;
 mod repairs;
+mod saved_reports;
 mod scripts;
 mod sick_machines;
 mod stops;

@@ -89,22 +89,33 @@ impl Detoured {
 
 /// With these, whoever leads next can commit what this worker ran before it has been started again.
 pub(crate) fn send_last_reports(cx: &mut Context, now: Time) {
-    let Some(view) = cx.view.as_ref().filter(|_| cx.is_admitted()) else { return };
-    let excess = view.settings.lease.saturating_sub(LAST_REPORTS_WITHIN);
-    let excess = if planted("wait out a long lease") { Duration::ZERO } else { excess };
-    if now + excess < cx.uplink.lease_until() || planted("leave no last reports") {
-        return;
+    if !is_leader_at_work(cx, now)
+        && !planted("leave no last reports")
+        && let Some(last) = last_reports(cx, now)
+    {
+        cx.links.broadcast(cx.uplink.links(), &NodeToCoordinator::LastReports(last));
     }
+}
+
+pub(crate) fn is_leader_at_work(cx: &Context, now: Time) -> bool {
+    let lease = cx.view.as_ref().map_or(Duration::ZERO, |view| view.settings.lease);
+    let excess = lease.saturating_sub(LAST_REPORTS_WITHIN);
+    let excess = if planted("wait out a long lease") { Duration::ZERO } else { excess };
+    now + excess < cx.uplink.lease_until()
+}
+
+/// Of all that it has persisted above the cut, if it is on record.
+pub(crate) fn last_reports(cx: &mut Context, now: Time) -> Option<LastReports> {
+    let view = cx.view.as_ref().filter(|_| cx.is_admitted())?;
     let (worldline, highest) = (view.frontier.worldline, cx.highest);
     let (mut reports, mut ends) = (Vec::new(), Vec::new());
     for shard in cx.shards.iter_mut() {
         let (id, epoch) = (shard.id, shard.epoch);
-        let all = shard.versions.all_reports(|at| shard.writer.may_commit(at));
+        let all = shard.lasting_reports();
         reports.extend(all.into_iter().map(|report| ShardReport { shard: id, epoch, report }));
         ends.push((id, epoch, shard.versions.newest_used()));
     }
     let (worker, incarnation) = (cx.config.worker, cx.config.member.incarnation);
     let detour = Detour { worker, incarnation, worldline, highest, reports };
-    let links = cx.uplink.links();
-    cx.links.broadcast(links, &NodeToCoordinator::LastReports(LastReports { detour, ends }));
+    Some(LastReports { detour, ends, made_at: now })
 }

@@ -4,17 +4,22 @@
 
 mod demand;
 mod detour;
+mod saved;
 
 use std::collections::BTreeMap;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Time, Version, WorldLine};
 use tidemark_membership::{LARGE_CLUSTER_WORKERS, Progress};
-use tidemark_proto::{Lost, LostCounts, ProgressReport, ShardReport, ShardState, View};
+use tidemark_proto::{
+    Lost, LostCounts, NodeToCoordinator, ProgressReport, SavedReports, ShardReport, ShardState,
+    View,
+};
 
 use self::demand::{Demand, Load};
-use self::detour::Detoured;
-pub(super) use self::detour::send_last_reports;
+use self::detour::{Detoured, last_reports};
+pub(super) use self::detour::{is_leader_at_work, send_last_reports};
+pub use self::saved::ReportFile;
 use super::backlog::Backlog;
 use super::context::Context;
 use super::copies::{Compactor, UnreachedHosts};
@@ -42,6 +47,9 @@ pub(super) struct Reporter {
     fullness: Fullness,
     load: Load,
     detoured: Detoured,
+    pub saved: ReportFile,
+    /// A coordinator has asked for its reports, since another worker is stopping with no leader.
+    is_asked: bool,
     /// What the worker's shards and the clients that it feeds have lost, by the world-line that ended.
     lost: BTreeMap<WorldLine, LostCounts>,
 }
@@ -114,6 +122,34 @@ impl Reporter {
             self.report_directly(cx, now, sources);
         }
         self.detoured.send(cx, now.time);
+        if !is_leader_at_work(cx, now.time) {
+            // The nodes with their other copies may be stopped before this one.
+            let waiting =
+                cx.shards.iter_mut().filter(|it| it.versions.oldest_uncommitted().is_some());
+            waiting.for_each(|shard| drop(shard.lasting_reports()));
+        }
+        if std::mem::take(&mut self.is_asked)
+            && let Some(last) = last_reports(cx, now.time)
+        {
+            let saved = NodeToCoordinator::SavedReports(SavedReports { last, is_final: false });
+            cx.links.broadcast(cx.uplink.links(), &saved);
+        }
+    }
+
+    /// It answers once its shards have opened that version. One that is stopping needs no asking.
+    pub fn handle_ask(&mut self, cx: &mut Context, now: Time, highest: Version) {
+        if !cx.is_stopping && !is_leader_at_work(cx, now) {
+            (cx.highest, self.is_asked) = (cx.highest.max(highest), true);
+        }
+    }
+
+    /// What to leave on the disk. A worker that `has_given_up` adds its own reports.
+    pub fn finish(&mut self, cx: &mut Context, now: Time, has_given_up: bool) -> &ReportFile {
+        if has_given_up && let Some(last) = last_reports(cx, now) {
+            self.saved.add(SavedReports { last, is_final: true });
+        }
+        self.saved.drop_spent(cx.view.as_ref());
+        &self.saved
     }
 
     fn report_directly(&mut self, cx: &mut Context, now: Now, sources: Sources) {

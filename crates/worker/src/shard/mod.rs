@@ -19,8 +19,8 @@ use tidemark_command::catalog::Catalog;
 use tidemark_command::{Command, encode_command};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{
-    Checkpoint, Edge, Epoch, Losses, NodeId, Now, Position, Receipts, ReceiptsUndo, ShardId, Sweep,
-    Time, Version, Versions, WallTime, WorldLine, long_turn,
+    Checkpoint, Edge, Epoch, Losses, NodeId, Now, Position, Receipts, ReceiptsUndo, Report,
+    ShardId, Sweep, Time, Version, Versions, WallTime, WorldLine, long_turn,
 };
 use tidemark_log::{Footprint, RunningHash, Writer};
 use tidemark_proto::{CopyState, CopyStatus, KeyCount, Mirroring, Revision, ShardState, Stage};
@@ -107,6 +107,8 @@ pub(super) struct Shard {
     pub files: Files,
     /// The end of the log as last reported, and when it last moved or its disks made progress.
     pub reported: (Position, Time),
+    /// What it would have reported, had a leader been at work. That stays true after its copies have stopped.
+    once_persisted: Vec<Position>,
     pub retiring: Option<Retiring>,
     pub tap: Option<Tap>,
     pub import: Option<Import>,
@@ -166,6 +168,7 @@ impl Shard {
             is_writable: true,
             files: Files::default(),
             reported: (writer.committed(), Time::default()),
+            once_persisted: Vec::new(),
             writer,
             retiring: None,
             tap: None,
@@ -452,6 +455,16 @@ impl Shard {
         open + undone.map(|(_, it)| it.operations.saturating_sub(it.final_reads)).sum::<u64>()
     }
 
+    /// Reports of all above the cut that is persisted, or was at an earlier call.
+    pub fn lasting_reports(&mut self) -> Vec<Report> {
+        let Shard { versions, writer, once_persisted, .. } = self;
+        let was_persisted =
+            |at| once_persisted.contains(&at) && !planted("forget what was persisted");
+        let reports = versions.all_reports(|at| writer.may_commit(at) || was_persisted(at));
+        *once_persisted = reports.iter().map(|it| it.position).collect();
+        reports
+    }
+
     /// Returns to `version` as `worldline` begins, in time proportional to what is undone.
     pub fn roll_back(
         &mut self,
@@ -463,6 +476,7 @@ impl Shard {
         long_turn::expect(long_turn::LONG_WORK);
         self.seal(now);
         self.tap.iter_mut().for_each(|tap| tap.roll_back(worldline, version));
+        self.once_persisted.clear();
         self.commit(version, garbage);
         self.versions.roll_back(|undo| {
             self.counts.undone_operations += undo.operations;

@@ -219,14 +219,14 @@ impl Witness {
 }
 
 /// A value, followed by its checksum.
-fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(value).expect("a vector takes any write");
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes
 }
 
 /// A value, if it is followed by its checksum.
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     split(bytes).map(|(value, _)| value)
 }
 

@@ -149,7 +149,7 @@ impl Commits {
         &mut self,
         cx: &mut Context,
         now: Time,
-        LastReports { detour, ends }: &LastReports,
+        LastReports { detour, ends, .. }: &LastReports,
     ) {
         let (member, worldline) = (cx.view.layout.member(detour.worker), detour.worldline);
         if member.is_none_or(|it| it.incarnation != detour.incarnation)

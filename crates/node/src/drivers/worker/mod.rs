@@ -23,7 +23,7 @@ use tidemark_proto::{Event, Link, Links, Member, Trust, Verdict, WorkerId, Zone}
 use tidemark_runtime::cores::{PollingPermit, mark_as_background, shorten_time_slice};
 use tidemark_runtime::signals::StopSignal;
 use tidemark_runtime::{Clock, Hub, Security};
-use tidemark_worker::{Disks, Exit, MarkFile, Question, Tuning, Worker, WorkerConfig};
+use tidemark_worker::{Disks, Exit, MarkFile, Question, ReportFile, Tuning, Worker, WorkerConfig};
 
 use self::disk_check::DiskCheck;
 use self::disk_threads::DiskThreads;
@@ -114,14 +114,16 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
 
     let clock = Clock::new();
     let mut log_checker = LogChecker::new(volume.clone(), hub.waker());
-    let disks = Disks::new(volume, &config);
+    let disks = Disks::new(volume.clone(), &config);
     let (meter, progress) = (disks.meter(), disks.progress());
     let disks = DiskThreads::start(disks, hub.waker())?;
     let mut disk_check = (worker.index == 0).then(|| DiskCheck::start(dir)).transpose()?;
     let (answer, verdicts) = channel();
     let start = |name| answer_coordinators(name, marks.clone(), answer.clone(), hub.waker());
     let (reader, writer) = (start("witness-read")?, start("witness")?);
-    let mut worker = Worker::new(config, clock.now());
+    let index = worker.index;
+    let mut worker =
+        Worker::new(config, clock.now()).with_saved_reports(ReportFile::read(&*volume));
     match options.tail.map(SharedMemory::map) {
         Some(Ok(memory)) => {
             keep_core_dumps_small();
@@ -183,10 +185,15 @@ pub fn run(options: WorkerOptions) -> Result<(), WorkerError> {
             Some(Exit::Stopped) => {
                 trunks.send(worker.links());
                 hub.flush(worker.links());
-                if worker.has_given_up() {
-                    tracing::warn!(
-                        "stopping while nothing commits, so what was answered may be rolled back"
-                    );
+                match worker.reports_to_save(now).write(&*volume, index) {
+                    Ok(()) if worker.has_given_up() => tracing::warn!(
+                        "stopping while nothing commits; the next start keeps what is on the disks"
+                    ),
+                    Ok(()) => {}
+                    Err(error) => tracing::warn!(
+                        "stopping while nothing commits, and what was answered may be rolled back, \
+                         since the disk takes no writes: {error}"
+                    ),
                 }
                 // The process is about to end, which frees gigabytes faster than we could.
                 std::mem::forget(worker);

@@ -9,7 +9,9 @@ use tidemark_log::Volume;
 use tidemark_membership::Heartbeats;
 use tidemark_node::OnCrash;
 use tidemark_proto::{DiskOrigin, Link, Member, Verdict, WorkerId};
-use tidemark_worker::{DiskJob, Disks, Exit, Finished, MarkFile, Question, Worker, WorkerConfig};
+use tidemark_worker::{
+    DiskJob, Disks, Exit, Finished, MarkFile, Question, ReportFile, Worker, WorkerConfig,
+};
 
 use super::GatewayProcess;
 use crate::sim::env::{Env, worker_address};
@@ -28,6 +30,7 @@ const WRITE_STEP: Duration = Duration::from_millis(100);
 
 pub struct WorkerProcess {
     worker: Worker,
+    index: u16,
     gateway: Option<Box<GatewayProcess>>,
     wires: Wires,
     /// What has arrived for the event loop, which is held up until then.
@@ -68,6 +71,7 @@ impl WorkerProcess {
         };
         let dead = machine.dead.iter().filter(|(id, _)| *id == worker);
         let marks = MarkFile::new(Arc::new(machine.disk.clone()), worker.index, incarnation);
+        let saved = ReportFile::read(&machine.disk);
         let mut config = WorkerConfig {
             cluster_name: String::new(),
             worker,
@@ -102,7 +106,8 @@ impl WorkerProcess {
             bytes_read: 0,
             progress: 0,
             marks,
-            worker: Worker::new(config, env.clock(me)),
+            index: worker.index,
+            worker: Worker::new(config, env.clock(me)).with_saved_reports(saved),
             gateway: None,
             wires: Wires::default(),
             unread: Vec::new(),
@@ -282,7 +287,9 @@ impl WorkerProcess {
             None => drop(self.send(env, me)),
             Some(Exit::Refused(reason)) => panic!("a worker was refused: {reason}"),
             Some(Exit::Stopped) => {
-                env.machines[me.host].has_worker_given_up |= self.worker.has_given_up();
+                let machine = &mut env.machines[me.host];
+                machine.has_worker_given_up |= self.worker.has_given_up();
+                let _ = self.worker.reports_to_save(now).write(&machine.disk, self.index);
             }
         }
         if self.gateway.as_mut().is_some_and(|it| it.has_news(&mut self.worker)) {

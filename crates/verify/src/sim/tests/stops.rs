@@ -24,7 +24,7 @@ pub(super) fn stop_nodes(world: &mut World, plan: &[(Host, u64)]) -> Result<(), 
 }
 
 /// Stops each node at its time in milliseconds, as its supervisor would, and returns once all are off.
-fn stop_or_give_up(world: &mut World, plan: &[(Host, u64)]) {
+pub(super) fn stop_or_give_up(world: &mut World, plan: &[(Host, u64)]) {
     let (began, mut waiting) = (world.env.now, plan.to_vec());
     let mut stopping = BTreeMap::new();
     let pids = |world: &World, host: Host, step: Step| -> Vec<Pid> {
@@ -354,17 +354,9 @@ fn a_stopping_leader_releases_no_shard_if_a_successor_runs() {
     }
 }
 
-fn cut_off_the_store(world: &mut World) {
+pub(super) fn cut_off_the_store(world: &mut World) {
     let hosts = 0..world.env.nodes;
     world.env.network.cuts.extend(hosts.map(|host| (host, crate::sim::env::STORE_HOST)));
-}
-
-/// For a story that is expected to end in a rollback, and in nothing worse.
-fn expect_open_bug(outcome: Result<(), String>) {
-    if let Err(why) = outcome {
-        assert_eq!(why, "the stop cost a rollback");
-        panic!("open bug E54: {why}");
-    }
 }
 
 #[test]
@@ -409,7 +401,12 @@ fn with_one_copy_a_stop_does_without_the_store_only_if_there_are_three_witnesses
     });
 }
 
-fn without_its_store(seed: u64, nodes: usize, copies: usize, may_fall_back: bool) -> World {
+pub(super) fn without_its_store(
+    seed: u64,
+    nodes: usize,
+    copies: usize,
+    may_fall_back: bool,
+) -> World {
     let mut world = cluster_with(seed, nodes, copies, 3, |shape| {
         shape.may_fall_back = may_fall_back;
         (shape.settings.shards, shape.roaming) = (nodes + 2, nodes + 2);
@@ -513,19 +510,10 @@ fn a_stop_beside_a_successor_that_keeps_dying_costs_no_rollback() {
     long_jobs::guards_against("a leader exits before its successor leads", story);
 }
 
-/// As under `up`, no coordinator may do without the store.
-#[test]
-#[should_panic(expected = "open bug E54:")]
-fn a_stop_of_a_cluster_that_needs_its_store_costs_no_rollback_while_that_is_away() {
-    let world = &mut without_its_store(0, 3, 1, false);
-    stop_or_give_up(world, &[(0, 0), (1, 0), (2, 0)]);
-    expect_open_bug(go_on(world, &[0, 1, 2], 0));
-}
-
 /// These disks may be a snapshot, whose original used the next versions of the stopped node's shard with
-/// no new era. So the rollback must leave that shard's cut where the record had it.
+/// no new era. So the rollback must not take that shard's cut past what it had run.
 #[test]
-fn a_start_from_disks_commits_no_version_of_a_worker_that_gave_up_waiting() {
+fn a_start_from_disks_commits_no_later_version_of_a_worker_that_gave_up_waiting() {
     for seed in 0..3 {
         let world = &mut cluster_with(seed, 5, 1, 3, |shape| {
             (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 1000, 1000);
