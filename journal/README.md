@@ -306,6 +306,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 635 | [Telling a damaged shard from an old one](635-damaged-or-old.md) |
 | 740 | [A full worker](740-a-full-worker.md) |
 | 741 | [A stop that no leader sees](741-a-stop-that-no-leader-sees.md) |
+| 742 | [Moving shards to make room](742-moving-shards-to-make-room.md) |
 | 520 | [What 0.3.0's fixes cost, measured again](520-what-the-later-fixes-cost.md) |
 | 570 | [Why one copy cannot hide a stalled disk](570-why-one-copy-cannot-hide-a-stall.md) |
 | 710 | [The session port refuses libraries that resend only some commands](710-refusing-libraries-that-resend.md) |

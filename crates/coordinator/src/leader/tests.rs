@@ -21,6 +21,7 @@ use crate::{Contents, CoordinatorConfig};
 mod handover;
 mod reach;
 mod retention;
+mod room;
 
 const WORKERS: u16 = 1000;
 const SHARDS: usize = 8192;

@@ -54,6 +54,8 @@ pub struct Machine {
     pub write_time: Duration,
     /// Until then, its workers are at their memory limit.
     pub memory_full_until: Time,
+    /// At other times, by the index of the worker.
+    pub memory_limits: BTreeMap<u16, usize>,
     pub wall_offset_ms: i64,
     /// When its gateway's monotonic clock last jumped ahead, which brings timeouts forward.
     pub gateway_jumped_at: Option<Time>,

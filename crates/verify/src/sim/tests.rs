@@ -47,6 +47,7 @@ mod disputes;
 mod dying_workers;
 mod former_witnesses;
 mod full_shard;
+mod full_workers;
 mod idle_gateways;
 mod lagging_store;
 mod long_jobs;

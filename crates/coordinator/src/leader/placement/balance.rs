@@ -8,8 +8,8 @@
 //! A load counts what was served, so a *saturated* worker, at which requests queue, may look like the
 //! quietest. It is given nothing, and while there is one no other worker of its node is relieved.
 //!
-//! Nothing migrates during a backup, on a draining node, or under a memory limit, which a node's
-//! workers share evenly.
+//! Nothing migrates during a backup or on a draining node. Under a memory limit, which a node's
+//! workers share evenly, shards migrate only to [make room](super::room).
 
 use std::collections::BTreeMap;
 use std::time::Duration;

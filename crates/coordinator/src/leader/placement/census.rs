@@ -33,6 +33,8 @@ pub(super) struct Tally {
     pub is_awaited: bool,
     /// Gateways on other nodes cannot reach it, so its shards are to move away.
     pub is_unreachable: bool,
+    /// One other node cannot reach it, so it is to have no shards while the rest have room.
+    pub is_avoided: bool,
     /// Its disk has lately failed a copy, and no drain has to make do with it.
     pub is_shunned: bool,
     /// It has lately been [sick](crate::leader::sickness), and some other node can take shards.
@@ -102,6 +104,7 @@ impl Census {
                 && workers.clone().all(|it| cx.roster.silent_for(now, it) > cx.view.settings.lease);
             tally.is_unreachable =
                 workers.clone().any(|worker| complaints.is_unreachable(cx, worker));
+            tally.is_avoided = complaints.is_avoided(node);
             tally.is_willing = !record.is_draining
                 && !tally.is_unreachable
                 && workers.all(|worker| {

@@ -7,6 +7,7 @@
 //! Shards that serve are sent to other nodes by `moves`, and to other workers of their node by
 //! `balance`. `copies` places their logs, away from the disks that `ailing` has condemned,
 //! and `spread` keeps them in different zones and evenly shared.
+//! `room` relieves workers that are nearly full.
 //! `reach` finds the nodes that gateways cannot reach, and `problems` says what is wrong with a shard.
 
 mod ailing;
@@ -17,6 +18,7 @@ mod losses;
 mod moves;
 pub(super) mod problems;
 mod reach;
+mod room;
 mod spread;
 
 use std::collections::BTreeMap;
@@ -34,6 +36,7 @@ use self::losses::LoadFailures;
 use self::moves::Moves;
 use self::problems::Problems;
 use self::reach::Complaints;
+use self::room::Room;
 use self::spread::Spread;
 use super::context::Context;
 use super::stops::is_in_service;
@@ -83,6 +86,7 @@ pub(super) struct Placer {
     pub balance: Balance,
     copies: CopyPlacer,
     spread: Spread,
+    room: Room,
 }
 
 impl Placer {
@@ -112,7 +116,8 @@ impl Placer {
         self.ailments.review(cx, now);
         let mut census = Census::take(cx, &self.ailments, &self.complaints, &self.moves, now);
         dismiss_drained(cx, now, &census);
-        self.moves.plan(cx, &self.complaints, &mut census);
+        self.moves.plan(cx, &self.complaints, &mut self.room, now, &mut census);
+        self.room.relieve(cx, &mut self.moves, now, &mut census);
         let may_be_a_copy = may_be_a_copy(cx);
         for shard in ShardId::all(cx.view.settings.shards) {
             if cx.allowance.is_spent() {

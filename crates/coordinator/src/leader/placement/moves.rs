@@ -1,5 +1,5 @@
 //! Moving a shard that serves to another node, with no rollback: to empty a node that drains, to
-//! even the nodes out, or to get away from a bad disk or a sick machine.
+//! even the nodes out, to [make room](super::room), or to get away from a bad disk or a sick machine.
 //!
 //! The new owner is first made a copy, and *preloads* a committed position from that while the old
 //! one still serves. The old one then stops, waits until all that it ran is committed and held by
@@ -18,6 +18,7 @@ use super::ailing::Ailments;
 use super::balance::PRELOAD_TIMEOUT;
 use super::census::Census;
 use super::reach::Complaints;
+use super::room::Room;
 use crate::leader::context::Context;
 
 /// How long a shard may refuse requests while it waits to be handed over.
@@ -44,8 +45,21 @@ impl Moves {
         self.leaving_since.remove(&shard);
     }
 
-    /// Empties draining nodes, and evens out the rest.
-    pub(super) fn plan(&mut self, cx: &Context, complaints: &Complaints, census: &mut Census) {
+    pub(super) fn begin(&mut self, shard: ShardId, from: NodeId, to: NodeId, census: &mut Census) {
+        self.planned.insert(shard, to);
+        census.transfer(from, to);
+        census.of(to).incoming += 1;
+    }
+
+    /// Empties draining nodes, and evens out the rest as far as their memory allows.
+    pub(super) fn plan(
+        &mut self,
+        cx: &Context,
+        complaints: &Complaints,
+        room: &mut Room,
+        now: Time,
+        census: &mut Census,
+    ) {
         let layout = &cx.view.layout;
         let may_avoid = census.trusted_takers().any(|(node, _)| !complaints.is_avoided(node));
         let avoided: Vec<_> =
@@ -53,7 +67,8 @@ impl Moves {
         // A move pauses its shard, and the shares would change again if that node came back.
         let may_even_out = layout.nodes.keys().all(|&node| !census.get(node).is_awaited);
         loop {
-            let takers = || census.trusted_takers().filter(|(node, _)| !avoided.contains(&node));
+            let is_open = |node: &NodeId| !avoided.contains(&node) && !room.crowded.contains(node);
+            let takers = || census.trusted_takers().filter(|(node, _)| is_open(node));
             let free = takers().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_NODE);
             let Some((to, emptiest)) = free.min_by_key(|(_, tally)| tally.owned) else { return };
             if takers().any(|(_, tally)| tally.owned < emptiest.owned) {
@@ -92,14 +107,19 @@ impl Moves {
                     (placement.copies.contains(&to), cx.domains.share_a_group(placement.owner, to));
                 (is_draining(placement.owner), is_home, nearness, owned)
             };
-            let Some(shard) =
-                ShardId::all(layout.shards.len()).filter(is_movable).max_by_key(merit)
-            else {
+            let mut movable = ShardId::all(layout.shards.len()).filter(is_movable).peekable();
+            if movable.peek().is_none() {
                 return;
+            }
+            let levels = room.levels(cx, self, now);
+            let has_room = |&shard: &ShardId| {
+                let from = layout.owner(shard);
+                must_empty(from.node) || levels.allow(shard, from, layout.worker_on(to, shard))
             };
-            self.planned.insert(shard, to);
-            census.transfer(layout.shards[shard.index()].owner, to);
-            census.of(to).incoming += 1;
+            match movable.filter(has_room).max_by_key(merit) {
+                Some(shard) => self.begin(shard, cx.placement(shard).owner, to, census),
+                None => _ = room.crowded.insert(to),
+            }
         }
     }
 

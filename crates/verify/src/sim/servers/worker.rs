@@ -268,7 +268,8 @@ impl WorkerProcess {
         let now = env.clock(me);
         // At the limit, deletions and expiries keep making a little room.
         let is_full = env.now < env.machines[me.host].memory_full_until && env.dice.chance(0.6);
-        self.worker.limit_memory(is_full.then_some(0));
+        let limit = env.machines[me.host].memory_limits.get(&self.index).copied();
+        self.worker.limit_memory(is_full.then_some(0).or(limit));
         self.feed_gateway(env, me);
         let events = self.wires.events(self.worker.links(), self.unread.drain(..));
         self.worker.handle_events(now, &events);
