@@ -9,4 +9,4 @@
 
 **Fix.** If one step may break what another needs of a key or field, the chain needs that key unchanged. Every other write to it then waits for the chain.
 
-**Test.** `nobody_changes_whether_a_step_sets_what_would_fail_a_later_one` in `crates/worker/src/tests/holds.rs`.
+**Since then** chains take [only simple steps](760-simple-steps.md), so this scene is refused whole. That entry names the tests that replaced this bug's.

@@ -147,3 +147,15 @@ fn an_earlier_releases_step_has_its_shard_to_itself_and_its_key_does_not_expire(
         assert_eq!((shard.store.len(), shard.say("pttl lease")), (1, Reply::Int(9)));
     }
 }
+
+#[test]
+fn a_hold_that_an_earlier_release_logged_for_a_trim_is_exclusive_and_one_for_a_push_is_not() {
+    const LIST: u8 = 1 << 3;
+    for (needs, is_exclusive) in [(LIST | 1 << 7, true), (LIST, false)] {
+        // The key's id, what it needs and breaks, its amount, and then the time of the check.
+        let logged = [&7u64.to_le_bytes()[..], &[needs, 0b0111_0111, 0, 1]].concat();
+        let mut shard = Shard::new(0);
+        shard.store.holds().restore(&Hold::decode(&logged));
+        assert_eq!(shard.store.holds().are_exclusive(), is_exclusive);
+    }
+}
