@@ -32,7 +32,7 @@ A step is simple if its arguments bound its work, memory and reply, and whether 
 | `XACK`, `XDEL`, `GEOADD`, deadlines of fields | Perhaps simple. Nobody made the argument |
 
 The proof that expiry is harmless is that an absent key has every type. It had one hole: `INCRBY k 4e18`, three times, passes on -4e18 and overflows from 0. So a chain's amounts on one counter must add up to less than 2^63.
-The opposite hole was a key of the wrong type that had expired at the check, which took that deletion back. By a slower clock the step found it again. The check now deletes its steps' expired keys for good.
+The opposite hole was a key of the wrong type that had expired at the check, which took that deletion back. By a slower clock the step found it again. The check now deletes its steps' expired keys for good ([A197](bug-A197-expired-key-comes-back-for-a-chains-step.md)).
 
 ## Where the rule is
 

@@ -470,6 +470,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A155 | [A conditional `EXPIRE` after a draw hides long members from a chain's check](bug-A155-expiry-after-a-draw-hides-long-members.md) |
 | A195 | [`import` verifies an empty copy if the source's `INFO` lists no database](bug-A195-import-misses-databases-that-info-leaves-out.md) |
 | A196 | [`backup s3://…` succeeds, and writes a local directory named `s3:`](bug-A196-url-is-taken-for-a-local-path.md) |
+| A197 | [A key that had expired at a chain's check fails its step by a slower clock](bug-A197-expired-key-comes-back-for-a-chains-step.md) |
 | A156 | [Snapshots of different ages are taken for damage, and confirm writes](bug-A156-snapshots-of-different-ages-confirm-writes.md) |
 | A157 | [One `accept lost-commits` gives up both histories, though it names only one](bug-A157-one-accept-gives-up-both-histories.md) |
 | A158 | [A disk of 0.2.0 is overwritten if the snapshots made more changes before the upgrade](bug-A158-snapshots-that-ran-on-0-2-0.md) |

@@ -42,8 +42,11 @@ impl Rehearsal {
     ) -> Rehearsal {
         // This is not taken back. An error may show that a key has gone, and a step may rely on it,
         // though that runs by a slower clock after a failover.
-        let work = store.expire_keys_of(steps, now, changes, limits.work);
+        let (work, expiry) = store.expire_ahead_of(steps, now, changes, limits.work);
         let mut rehearsal = Rehearsal { work, ..Rehearsal::default() };
+        if let Err(refusal) = expiry {
+            return Rehearsal { failure: Some((0, StepFailure::Limit(refusal))), ..rehearsal };
+        }
         let near_limit = rehearsal.run(steps, (store, changes), now, limits);
         if !matches!(rehearsal.failure, Some((_, StepFailure::Limit(_)))) {
             let marked = steps.iter().enumerate().map(|(at, &it)| (it, near_limit >> at & 1 == 1));

@@ -15,7 +15,7 @@ use crate::db::Db;
 use crate::dice::{Dice, UndoneDraws};
 use crate::effect::{Corrupt, Effect, Reader};
 use crate::hint::{Hint, MAX_BATCH, Reach, prefetch_batch};
-use crate::holds::Holds;
+use crate::holds::{Holds, needs_other_than_hash};
 use crate::keyspace::Keyspace;
 use crate::limits::cost;
 use crate::limits::{Execution, Limits, MAX_WORK, Refusal, Trial};
@@ -213,29 +213,38 @@ impl Store {
         (execution, grown_bytes)
     }
 
-    /// Deletes those of these commands' keys that have expired, and returns the work.
-    pub(crate) fn expire_keys_of(
+    /// Deletes whatever has expired and could fail these steps. A refusal takes none of that back.
+    pub(crate) fn expire_ahead_of(
         &mut self,
-        commands: &[Command],
+        steps: &[Command],
         now: WallTime,
         changes: &mut Changes,
         most_work: usize,
-    ) -> usize {
-        let (Store { keyspace, dice, interpreter, .. }, Some(first)) = (self, commands.first())
-        else {
-            return 0;
+    ) -> (usize, Result<(), Refusal>) {
+        let (Store { keyspace, dice, interpreter, .. }, Some(first)) = (self, steps.first()) else {
+            return (0, Ok(()));
         };
         let limits = Limits { work: most_work, ..Limits::NONE };
         let mut db = Db::new(keyspace, changes, dice, interpreter, &Hint::NONE, now, limits);
-        db.in_database(first.database(), |db| {
-            for key in commands.iter().flat_map(|it| it.keys()) {
-                if !db.alarm_is_due() || db.charge(cost::LOOKUP).is_err() {
+        let outcome = db.in_database(first.database(), |db| {
+            for (step, name) in steps.iter().flat_map(|it| it.keys().map(move |key| (it, key))) {
+                if !db.alarm_is_due() {
                     break;
                 }
-                db.key(key);
+                db.charge(cost::LOOKUP)?;
+                let key = db.key(name);
+                match step.spec().name {
+                    "hincrby" | "hdebit" => {
+                        db.expire_fields_among(key, step.args().skip(1).take(1))
+                    }
+                    // A hash fails these, unless it goes with its last field.
+                    _ if needs_other_than_hash(*step) => db.expire_all_fields(key)?,
+                    _ => {}
+                }
             }
+            db.charge(0)
         });
-        db.work()
+        (db.work(), outcome)
     }
 
     pub fn functions(&self) -> Catalog<'_> {

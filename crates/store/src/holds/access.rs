@@ -59,6 +59,15 @@ pub fn is_counter(number: i64) -> bool {
     number.unsigned_abs() < COUNTER_RANGE
 }
 
+/// Whether a step fails if its key is a hash.
+pub fn needs_other_than_hash(step: Command) -> bool {
+    let mut needs = 0;
+    if step.keys().nth(1).is_none() {
+        for_each(step, |it| needs |= it.needs);
+    }
+    needs & HASH == 0 && needs & !UNCHANGED != 0
+}
+
 /// Whether it is a transaction or a script.
 pub fn is_compound(command: Command) -> bool {
     matches!(command.spec().keys, Keys::Script | Keys::Nested)

@@ -22,11 +22,11 @@ use tidemark_command::chain::require_simple;
 use tidemark_command::{Command, varint};
 use tidemark_dpr::{ChainNumber, ShardId, WallTime};
 
-pub(crate) use self::access::is_counter;
 use self::access::{
     Access, COUNTER, COUNTER_RANGE, EVERY_KEY, FORMERLY_BOUNDED, HASH, PROPERTIES, Properties,
     UNCHANGED,
 };
+pub(crate) use self::access::{is_counter, needs_other_than_hash};
 
 /// Whoever is next loses its place if it has not asked again for this long.
 const NEXT_LIFE_MS: u64 = 250;

@@ -114,6 +114,21 @@ fn steps_that_passed_their_check_succeed_whatever_others_and_the_clock_do() {
 }
 
 #[test]
+fn what_had_expired_at_the_check_does_not_come_back_by_a_slower_clock() {
+    let others: String = (0..400).map(|field| format!(" {field} x")).collect();
+    for step in ["incr word", "hincrby hash word 1", "rpush hash x"].map(words) {
+        let mut shard = Shard::new(0);
+        shard.say("set word x px 5");
+        shard.say(&format!("hsetex hash px 4 fields 400{others}"));
+        shard.say("hsetex hash px 5 fields 1 word x");
+        shard.now_ms += 5;
+        let Rehearsal { failure, hold, .. } = shard.rehearse(std::slice::from_ref(&step));
+        shard.now_ms -= 1;
+        assert_eq!((failure, shard.run_step(&hold, &step)), (None, Reply::Int(1)));
+    }
+}
+
+#[test]
 fn amounts_that_would_overflow_a_counter_that_had_expired_are_refused() {
     let (mut shard, step) = (Shard::new(0), words("incrby k 4000000000000000000"));
     shard.say("set k -4000000000000000000 px 5");
