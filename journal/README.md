@@ -312,6 +312,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 710 | [The session port refuses libraries that resend only some commands](710-refusing-libraries-that-resend.md) |
 | 711 | [A halt ends by itself](711-a-halt-ends-by-itself.md) |
 | 720 | [A wait with no token never speaks for an answer from memory](720-a-wait-never-speaks-for-memory.md) |
+| 730 | [Only a choice ends a dispute](730-only-a-choice-ends-a-dispute.md) |
+| 731 | [No clock, and no count, orders two histories](731-no-clock-orders-two-histories.md) |
+| 732 | [A rewind gives up only the shards that are named](732-a-rewind-gives-up-what-is-named.md) |
 | 760 | [A chain takes only simple steps](760-simple-steps.md) |
 | 750 | [A figure is true, or it is left out](750-true-figures.md) |
 | 751 | [One verdict on health, and `/ready`](751-one-verdict-on-health.md) |

@@ -9,6 +9,6 @@ An independent check of the upgrade found it on 17b4b48b. It is a sibling of A84
 
 **Fix.** The last commit of a record of format 6 now counts, except as far as a leader's death can explain it. [655](655-evidence-on-the-disks-of-0-2-0.md) has the rule.
 
-**Tests.** `A151_upgrade_overwrites_the_newest_disk.py` in `tests/bugs/cases`, on stored disks of 0.2.0, and `a_disk_of_0_2_0_is_evidence_unless_a_leaders_death_explains_it` in the coordinator.
+**Tests.** `A151_upgrade_overwrites_the_newest_disk.py` in `tests/bugs/cases`, on stored disks of 0.2.0, and `a_disk_of_0_2_0_is_evidence_of_its_last_commit_however_many_changes_the_others_made` in the coordinator.
 
 **Cost.** An upgraded store has one more entry, `inherited-changes`.

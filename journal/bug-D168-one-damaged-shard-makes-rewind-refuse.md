@@ -12,4 +12,6 @@ Trigger: two faults. Of two nodes, the second loses its disk in a blackout, and 
 
 **Fix.** With one copy, a log that falls short counts as lost if no disk has seen a later commit than the store. The command and the coordinator both pass over such a shard. The command still refuses if it sees every disk in place, since no rewind is then needed.
 
+That exception caused A118 and A124, and is gone. The operator now names such shards ([732](732-a-rewind-gives-up-what-is-named.md)).
+
 **Test.** `D168_one_damaged_shard_makes_rewind_refuse_so_the_sound_ones_never_serve.py` in `tests/bugs/cases`.

@@ -8,9 +8,7 @@ An independent check of [B133](bug-B133-refusal-over-two-histories-ends-without-
 - **Cause:** such a node now leaves a note. `has_own_disk_back` (crates/coordinator/src/standby/disputes.rs:183) closes it only by the stamp that the record names, and a rewind clears the stamps (`Rewind::into_swap`).
 - **Repeated:** in every run, with an embedded store and with etcd. It holds if the rewound cluster has run once.
 
-**Fix.** While the record is just rewound, a node's own disk is any of this cluster whose announced commit the record does not lack, which is one from before the rewind.
-An empty disk shows no commit, and one that went on shows one that the record lacks, so neither ends the refusal. The logs are checked as after any rewind.
-
-**Cost.** A disk from further back than the one that the rewind was made for also ends the refusal, since the record cannot tell them apart. If the right disks then follow, the coordinator exits until the operator rewinds again.
+**Fix.** At first, any disk from before the rewind ended the refusal. That exception is gone with `has_own_disk_back`, since putting disks back is no longer a choice ([730](730-only-a-choice-ends-a-dispute.md)).
+The case requires that one `accept lost-commits` then serves the store's data.
 
 **Test.** `E194_a_rewound_stores_own_disks_do_not_end_the_refusal.py` in `tests/bugs/cases`.

@@ -51,9 +51,9 @@ pub struct RestoreArgs {
 
 /// Ascending, and each once.
 #[derive(Clone, Default)]
-struct Shards(Vec<ShardId>);
+pub struct Shards(pub Vec<ShardId>);
 
-fn parse_shards(text: &str) -> Result<Shards, &'static str> {
+pub fn parse_shards(text: &str) -> Result<Shards, &'static str> {
     const HOW: &str = "give numbers and rising ranges, such as 3,8-11";
     let mut shards = BTreeSet::new();
     for run in text.split(',') {

@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
-use tidemark_node::admin::rewind::Plan;
+use tidemark_node::admin::rewind::{Plan, RewindError, advise_doing_without};
 use tidemark_node::admin::runs;
 use tidemark_proto::Mark;
 
+use crate::backup::{Shards, parse_shards};
 use crate::confirm::confirm;
 use crate::target::Target;
 
@@ -24,12 +25,36 @@ pub struct Args {
     /// Start from the record in this directory's files `record.*`, in place of the store's
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
+    // It is off because a log that falls short usually means that the store is the wrong one. Use it when
+    // a refusal names it, and no newer store exists (journal/732-a-rewind-gives-up-what-is-named.md).
+    // No gain was measured.
+    /// Go ahead though the logs of these shards, such as 3,8-11, are damaged. They stay out of service
+    #[arg(long, value_name = "SHARDS", value_parser = parse_shards)]
+    without: Option<Shards>,
     #[command(flatten)]
     target: Target,
 }
 
+impl Args {
+    /// As the operator would type it again, but for `--yes` and `--without`.
+    fn command(&self) -> String {
+        let from = self.from.as_deref().map(|dir| ("--from", dir));
+        let options = self.target.option().into_iter().chain(from);
+        options.fold("tidemark rewind".to_owned(), |command, (name, path)| {
+            let path = path.to_string_lossy();
+            format!("{command} {name} {}", shlex::try_quote(&path).unwrap_or_default())
+        })
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let plan = Plan::make(&args.target.settings()?, args.from.as_deref())?;
+    let Shards(without) = args.without.clone().unwrap_or_default();
+    let plan = match Plan::make(&args.target.settings()?, args.from.as_deref(), &without) {
+        Err(ref error @ RewindError::ShardsOutOfReach { ref shards, count, .. }) => {
+            anyhow::bail!("{error}{}", advise_doing_without(&args.command(), shards, count))
+        }
+        plan => plan?,
+    };
     let (kept, worldline) = plan.kept;
     let source = if args.from.is_some() { "That record" } else { "The store" };
     println!("{source} ends at {}, in world-line {worldline}.", describe(kept));
@@ -52,13 +77,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         println!(
             "Shards {} are on other machines, or on a disk that does not show whose it is, so their \
              logs were not checked. The nodes will read them as they start, and change \
-             nothing if one falls short.\n",
+             nothing if one falls short. If they have commits that this machine never heard of, \
+             `tidemark status` will say so, and `tidemark accept lost-commits` gives those up too.\n",
             runs(&plan.unchecked)
         );
     }
     if !plan.lost.is_empty() {
         println!(
-            "Shards {} have lost their only disk or log, and stay out of service until it is put back.\n",
+            "Shards {} have lost their only disk, or you have named them. They stay out of service until their logs are put back.\n",
             runs(&plan.lost)
         );
     }

@@ -1,6 +1,6 @@
 //! Which cluster an operator's command is about.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tidemark_node::admin::{Report, roll_call};
 use tidemark_node::{Cluster, up};
@@ -27,6 +27,12 @@ impl Target {
     /// For a command that only reads its settings.
     pub fn settings(&self) -> anyhow::Result<Cluster> {
         Ok(self.config.as_deref().map_or_else(|| up::open(&self.dir), Cluster::load)?)
+    }
+
+    /// The option that named it, unless it is the default.
+    pub fn option(&self) -> Option<(&'static str, &Path)> {
+        let dir = (self.dir != Path::new(up::DEFAULT_DIR)).then_some(("--dir", &*self.dir));
+        self.config.as_deref().map(|file| ("--config", file)).or(dir)
     }
 
     pub fn report(&self) -> anyhow::Result<Report> {

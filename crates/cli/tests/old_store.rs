@@ -335,6 +335,28 @@ fn a_rewind_that_a_log_has_been_cut_past_leaves_the_newest_store_usable_wherever
 }
 
 #[test]
+fn a_rewind_does_without_a_damaged_shard_only_once_it_is_named_wherever_its_log_is() {
+    let mut cluster = Cluster::up(SMALL);
+    let counters = count_and_commit(&cluster);
+    cluster.stop();
+    fs::remove_dir_all(cluster.dir().join("node-0/shard-1")).unwrap();
+    let advice = format!("`tidemark rewind --dir {} --without 1`", cluster.dir().display());
+    assert_no_rewind(&cluster, "rewind", &advice);
+    assert!(rewind_without(&cluster, &[0]).0);
+    assert!(cluster.refusal("").contains("`tidemark rewind --without 1`"));
+
+    let succeeds = |shards| {
+        let mut command = cluster.command(&format!("rewind --yes --without {shards}"));
+        command.output().unwrap().status.success()
+    };
+    assert_eq!(["2", "0-1", "0", "1"].map(succeeds), [false, false, false, true]);
+    cluster.start_unready("");
+    let read = || cluster.connect().call(&format!("GET {}", key_on(0, SHARDS)));
+    eventually("the gateway", || std::net::TcpStream::connect(cluster.gateway(0)).is_ok());
+    eventually("the sound shard to serve", || read() == Ok(counters[0]));
+}
+
+#[test]
 fn a_rewind_goes_ahead_if_the_only_log_on_its_machine_lags() {
     let mut cluster = Cluster::up("--shards 2 --copies 2 --workers 3 --lease-ms 3000");
     cluster.stop();

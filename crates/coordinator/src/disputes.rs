@@ -7,12 +7,15 @@
 //!
 //! - The node is not admitted, so its record and logs stay as they are. A leader steps down.
 //! - No record is claimed that lacks a commit which the store or a node shows.
-//! - The commit is noted in the store and on every node, so the refusal outlasts that node, this process
-//!   and the store.
+//! - Every commit that is shown, on either side, is noted on every node. A note only grows, and each of
+//!   its commits counts as if its disk were still there.
 //!
-//! It ends when a record with the commit is claimed, when the node is back on the disk that the store
-//! names for it, or when an operator gives the commit up. A change that was written and never announced
-//! is no evidence, since a leader's death may leave one on any disk.
+//! So evidence that goes missing ends nothing. A dispute ends only with a record that has every noted commit
+//! but those which an operator has given up, by name or by a [rewind](crate::rewind). That choice is part
+//! of the record, so no note need be erased. `models/two_histories.py` checks this rule.
+//!
+//! A change that was written and never announced is no evidence, since a leader's death may leave one on
+//! any disk.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
@@ -20,9 +23,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::NodeId;
 use tidemark_dpr::probe::planted;
-use tidemark_proto::{Announced, Point, View};
+use tidemark_proto::{Announced, EraId, Point, View};
 
-use crate::record::Lineage;
 use crate::rewind::Rewound;
 
 /// A disk of a history that was given up before so many others is asked about again.
@@ -48,12 +50,17 @@ impl Disputes {
     }
 
     /// Gives up these commits, and all else of their eras that `view` lacks.
-    pub fn give_up(&mut self, commits: &[(NodeId, Announced)], view: &View) {
-        for &(_, commit @ Announced { point, .. }) in commits {
+    pub fn give_up(&mut self, commits: impl Iterator<Item = Announced>, view: &View) {
+        for commit @ Announced { point, .. } in commits {
             self.open.retain(|_, it| *it != commit);
             let kept = view.eras.end_of(point.era, &view.frontier);
             self.add(Point { progress: kept.map_or(0, |it| it.progress + 1), ..point });
         }
+    }
+
+    /// Those of the other histories, whether or not they have been given up.
+    pub fn eras(&self) -> impl Iterator<Item = EraId> {
+        self.open.values().map(|it| &it.point).chain(&self.given_up).map(|it| it.era)
     }
 
     /// For a claim, with what it `found` in the store.
@@ -70,43 +77,15 @@ impl Disputes {
     }
 }
 
-/// What a history took over from 0.2.0, whose records do not say which commits were announced.
-///
-/// That release began a change only once the witnesses had accepted the one before. So a leader's death
-/// leaves a disk at most one change ahead, and one that is further ahead shows that others went back.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Inherited {
-    pub changes: u64,
-}
-
-impl Inherited {
-    /// As much of `commit` as was surely announced. Its era was, since that began in an earlier change.
-    fn sure_part_of(self, commit: &Announced) -> Point {
-        match commit.edition.mark.count > self.changes + 1 {
-            true => commit.point,
-            false => Point { progress: 0, ..commit.point },
-        }
-    }
-}
-
 /// Whether the history that has led to `view` lacks `commit`. Another cluster's does not count, nor does
-/// one that this history's own last [rewind](crate::rewind) left behind.
+/// one that this history's own [rewinds](crate::rewind) gave up.
 ///
 /// A copy at other addresses is judged like any other history, since it may be the original's
 /// replacement. The nodes of one that runs beside the original are turned away before they are judged.
-pub(super) fn lacks(
-    view: &View,
-    lineage: &Lineage,
-    rewound: Option<Rewound>,
-    inherited: Option<Inherited>,
-    commit: &Announced,
-) -> bool {
-    let is_left_behind =
-        |it: Rewound| it.has_passed(&commit.edition.mark) && commit.lineage != lineage.id();
-    let point = inherited.map_or(commit.point, |it| it.sure_part_of(commit));
+pub(super) fn lacks(view: &View, rewound: Option<&Rewound>, commit: &Announced) -> bool {
     commit.edition.mark.cluster == view.cluster
-        && (view.eras.lack(point) || point.progress > view.point().progress)
-        && !rewound.is_some_and(is_left_behind)
+        && (view.eras.lack(commit.point) || commit.point.progress > view.point().progress)
+        && !rewound.is_some_and(|it| it.gave_up(commit))
         && !planted("later commits are no evidence")
 }
 
@@ -127,8 +106,10 @@ mod tests {
     use crate::standby::tests::{config, gone_on, kept};
     use crate::{Contents, CoordinatorStore, Rewind, StoreRequest};
 
-    fn rewound(mut store: Contents, at: u8) -> Contents {
-        let rewind = Rewind::of(store.clone()).unwrap();
+    /// The command runs at that time, and reads the `disks` that have those records.
+    fn rewound(mut store: Contents, at: u8, disks: &[&Contents]) -> Contents {
+        let mut rewind = Rewind::of(store.clone()).unwrap();
+        disks.iter().for_each(|&it| rewind.note_record(&kept(it.clone())));
         let swap = rewind.into_swap(None, &[NodeId(0)], &[], WallTime(at.into()), [at; 32]);
         store.call(StoreRequest::Swap(swap));
         store
@@ -142,13 +123,17 @@ mod tests {
         store
     }
 
-    /// Whether `own` lacks what `other` goes on to commit at that time.
-    fn is_disputed(own: &Contents, other: &Contents, at: u64) -> bool {
-        let Record { view, marking, lineage, .. } =
-            Record::decode(&gone_on(&config(), other.clone(), at)).unwrap();
+    /// Whether `own` lacks the last commit of `other`.
+    fn lacks_last(own: &Contents, other: &Contents) -> bool {
+        let Record { view, marking, lineage, .. } = Record::decode(other).unwrap();
         let commit =
             Announced { point: view.point(), edition: marking.edition(), lineage: lineage.id() };
         Record::decode(own).unwrap().lacks(&commit)
+    }
+
+    /// Whether `own` lacks what `other` goes on to commit at that time.
+    fn is_disputed(own: &Contents, other: &Contents, at: u64) -> bool {
+        lacks_last(own, &gone_on(&config(), other.clone(), at))
     }
 
     /// The store after its leader, of 0.2.0, has made so many more commits.
@@ -176,18 +161,19 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_of_0_2_0_is_evidence_unless_a_leaders_death_explains_it() {
+    fn a_disk_of_0_2_0_is_evidence_of_its_last_commit_however_many_changes_the_others_made() {
         let mut config = config();
         config.settings.shards = 16;
         let first = gone_on(&config, Contents::default(), 1);
         let snapshot = committed_by_0_2_0(first.clone(), 2);
         let restarted = committed_by_0_2_0(gone_on(&config, first.clone(), 2), 0);
         config.entropy = [2; 32];
-        for own in [gone_on(&config, snapshot.clone(), 50), snapshot] {
+        let ran = committed_by_0_2_0(gone_on(&config, snapshot.clone(), 50), 20);
+        for own in [gone_on(&config, snapshot.clone(), 50), snapshot, ran] {
             let own = Record::decode(&own).unwrap();
             for commits in 0..12 {
                 let commit = shown(&committed_by_0_2_0(first.clone(), commits));
-                assert_eq!(own.lacks(&commit), commits > 3, "{commits}");
+                assert_eq!(own.lacks(&commit), commits > 2, "{commits}");
             }
             assert!(own.lacks(&shown(&restarted)));
         }
@@ -196,7 +182,7 @@ mod tests {
     #[test]
     fn a_copy_and_its_original_lack_each_others_commits_whatever_the_clocks_say() {
         let first = gone_on(&config(), Contents::default(), 1);
-        for original in [first.clone(), rewound(first, 30)] {
+        for original in [first.clone(), rewound(first, 30, &[])] {
             let copy = copied(original.clone());
             assert!(is_disputed(&copy, &original, 20));
             assert!(is_disputed(&original, &copy, 20));
@@ -204,14 +190,37 @@ mod tests {
     }
 
     #[test]
-    fn only_a_historys_own_rewind_gives_commits_up() {
+    fn a_rewind_gives_up_what_it_could_read_and_no_more_whatever_the_clocks_say() {
         let snapshot = gone_on(&config(), Contents::default(), 1);
-        let [early, late] = [10, 30].map(|at| rewound(snapshot.clone(), at));
-        assert!(!is_disputed(&late, &snapshot, 20));
-        assert!(!is_disputed(&late, &early, 20));
-        assert!(is_disputed(&snapshot, &early, 20));
-        assert!(is_disputed(&early, &snapshot, 20));
-        assert!(is_disputed(&early, &late, 40));
-        assert!(is_disputed(&early, &rewound(early.clone(), 30), 40));
+        let lost = gone_on(&config(), snapshot.clone(), 20);
+        for at in [10, 30] {
+            let [blind, seeing] = [&[][..], &[&lost]].map(|it| rewound(snapshot.clone(), at, it));
+            assert!(!lacks_last(&blind, &snapshot));
+            assert!(lacks_last(&blind, &lost));
+            assert!(!lacks_last(&seeing, &lost));
+            assert!(is_disputed(&seeing, &lost, 21));
+            assert!(is_disputed(&snapshot, &seeing, 20));
+            // A later rewind gives up all that the first did, but not what followed the first.
+            let again = rewound(seeing.clone(), at + 1, &[]);
+            assert!(!lacks_last(&again, &lost));
+            assert!(is_disputed(&again, &seeing, 20));
+            assert!(is_disputed(&seeing, &again, 40));
+        }
+    }
+
+    #[test]
+    fn an_earlier_releases_rewind_gave_up_the_eras_that_its_first_claim_noted() {
+        let snapshot = gone_on(&config(), Contents::default(), 1);
+        let lost = gone_on(&config(), snapshot.clone(), 20);
+        let mut store = rewound(snapshot, 30, &[]);
+        store.entries.remove("rewound-eras").unwrap();
+        assert!(lacks_last(&store, &lost));
+        let Record { lineage, view, .. } = Record::decode(&lost).unwrap();
+        let noted = postcard::to_stdvec(&(vec![NodeId(0)], lineage, view.eras)).unwrap();
+        store.entries.insert("given-up".to_owned(), noted);
+        for store in [gone_on(&config(), store.clone(), 40), store] {
+            assert!(!lacks_last(&store, &lost));
+            assert!(is_disputed(&store, &lost, 21));
+        }
     }
 }

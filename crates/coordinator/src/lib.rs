@@ -44,8 +44,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, Now, Time};
 use tidemark_proto::{
-    Answer, CoordinatorToNode, CoordinatorToOperator, DiskState, Event, Frame, Frames, Join,
-    LastReports, Link, Links, RelayChannels, Risk, Trust, Verdict, WorkerId,
+    Answer, CoordinatorToNode, CoordinatorToOperator, DiskState, DisputeNote, Event, Frame, Frames,
+    Join, LastReports, Link, Links, RelayChannels, Risk, Trust, Verdict, WorkerId,
 };
 
 use self::abdications::Abdications;
@@ -57,6 +57,7 @@ pub use self::leader::ALREADY_RUNNING;
 use self::leader::{Admission, Leader, SignsOfLife};
 use self::leaderless::Leaderless;
 use self::log_checks::LogChecks;
+pub use self::log_checks::advise_doing_without;
 pub use self::record::copies_on_record;
 use self::report_exchange::ReportExchange;
 pub use self::rewind::Rewind;
@@ -322,9 +323,15 @@ impl Coordinator {
 
     fn handle_verdict(&mut self, now: Time, link: Link, verdict: Verdict) {
         let Some(Some(join)) = self.visitors.get(&link) else { return };
+        let note = match &verdict.answer {
+            Answer::Report { dispute, .. } if !planted("a leader reads no notes") => {
+                dispute.as_deref()
+            }
+            _ => None,
+        };
         match &mut self.role {
-            Role::Leader(leader) if leader.is_disputed_by(&verdict.disk) => {
-                self.open_dispute(now, join.worker, verdict.disk);
+            Role::Leader(leader) if leader.is_disputed_by(&verdict.disk, note) => {
+                self.open_dispute(now, join.worker, verdict.disk, note);
             }
             Role::Leader(leader) if leader.is_contested_by_record(join.worker.node, &verdict) => {
                 self.refuse_to_lead(now, wrong_disk::two_histories(join.worker.node));
@@ -365,8 +372,8 @@ impl Coordinator {
         } else if let Admission::Refuse(reason) = admission {
             self.visitors.insert(link, None);
             self.links.send(link, &wrong_disk::answer(leader.cluster(), &join, reason));
-        } else if leader.is_disputed_by(&join.disk.state) {
-            self.open_dispute(now, join.worker, join.disk.state);
+        } else if leader.is_disputed_by(&join.disk.state, None) {
+            self.open_dispute(now, join.worker, join.disk.state, None);
         } else if leader.is_contested_by_mark(&join) {
             self.refuse_to_lead(now, wrong_disk::two_histories(join.worker.node));
         } else if leader.is_behind(&join) {
@@ -395,10 +402,17 @@ impl Coordinator {
         }
     }
 
-    fn open_dispute(&mut self, now: Time, worker: WorkerId, disk: DiskState) {
-        self.step_down(now, &format!("node {} has commits that its record lacks", worker.node));
+    fn open_dispute(
+        &mut self,
+        now: Time,
+        worker: WorkerId,
+        disk: DiskState,
+        note: Option<&DisputeNote>,
+    ) {
+        self.step_down(now, &format!("node {} shows commits that its record lacks", worker.node));
         if let Role::Standby(standby) = &mut self.role {
             standby.note_disk(now, worker, disk);
+            note.into_iter().for_each(|it| standby.note_dispute(it));
         }
     }
 

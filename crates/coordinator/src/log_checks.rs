@@ -6,9 +6,8 @@
 //! can, nothing on the nodes has changed, and a newer store can still be put back.
 //!
 //! A shard whose only disk has come back empty is passed over, since no store would bring it back.
-//! So is one whose only log falls short, if no node has seen a later commit than the store, and
-//! there is no other history. Neither is if another node has its files, and the cluster went on
-//! after that record, since the shard may have moved there.
+//! So is one that the operator has named, with `--without`. Neither is if another node has its files,
+//! and the cluster went on after that record, since the shard may have moved there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,7 +45,7 @@ impl LogChecks {
         links: &mut Links,
     ) -> Option<Obstacle> {
         let unchecked = Some(record::unchecked(contents)).filter(|it| !it.is_empty())?;
-        let Record { view, positions, marking, .. } = Record::decode(contents).ok()?;
+        let Record { view, positions, .. } = Record::decode(contents).ok()?;
         let joined = visitors.iter().rev().filter_map(|(&link, it)| Some((it.as_ref()?, link)));
         let empty = joined.clone().filter(|(it, _)| it.is_blank && it.mark.is_none());
         let empty: BTreeSet<_> = empty.map(|(it, _)| it.worker.node).collect();
@@ -54,18 +53,16 @@ impl LogChecks {
             view.settings.copies == 1 && at.copies.iter().all(|node| empty.contains(node))
         };
         let is_any_left = !view.layout.shards.iter().all(is_lost);
-        let seen = joined.clone().filter_map(|(it, _)| Some(it.mark?.mark.highest)).max();
         let source = record::source(contents);
         let has_one_history = source.is_some_and(|it| !it.is_one_of_two_histories);
         let is_later = |(join, _): (&Join, Link)| {
             join.mark.zip(source).is_some_and(|(own, source)| own.mark.refutes(&source.mark))
         };
         let may_have_moved = !has_one_history || joined.clone().any(is_later);
-        let excuses_damage = view.settings.copies == 1
-            && seen.is_some_and(|it| it <= marking.mark.highest)
-            && has_one_history;
+        let mut without = record::without(contents);
         let node_links: BTreeMap<_, _> = joined.map(|(it, link)| (it.worker.node, link)).collect();
         let mut awaited: Option<(ShardId, NodeId)> = None;
+        let mut shortfall = None;
         for shard in unchecked {
             let (cluster, position) = (view.cluster, *positions.get(shard.index())?);
             let check = LogCheck { cluster, shard, position };
@@ -87,15 +84,16 @@ impl LogChecks {
             }
             let why = copies.iter().find_map(fault);
             let may_be_passed_over =
-                (excuses_damage && why.is_some()) || (is_any_left && is_lost(placement));
+                without.contains(&shard) || (is_any_left && is_lost(placement));
             let mut silent = if may_be_passed_over { others } else { copies };
             silent.retain(|node| answer(node).is_none());
             let Some(&first) = silent.first() else {
-                if may_be_passed_over {
-                    continue;
+                if !may_be_passed_over {
+                    let none = || format!("shard {shard}: none of its nodes is in the config");
+                    shortfall.get_or_insert_with(|| why.map_or_else(none, |it| it.reason.clone()));
+                    without.insert(shard);
                 }
-                let none = format!("shard {shard}: none of its nodes is in the config");
-                return Some(refusal(why.map_or(&none, |it| &it.reason)));
+                continue;
             };
             awaited.get_or_insert((shard, first));
             for &link in silent.iter().filter_map(|node| node_links.get(node)) {
@@ -104,15 +102,34 @@ impl LogChecks {
                 }
             }
         }
-        let (shard, node) = awaited?;
-        let words =
+        // The advice waits for every answer, so that it names all the shards.
+        let Some((shard, node)) = awaited else {
+            let without = Vec::from_iter(without);
+            let advice = advise_doing_without("tidemark rewind", &without, positions.len());
+            return Some(refusal(&format!("{}{advice}", shortfall?)));
+        };
+        let mut words =
             format!("it was rewound, and waits for node {node} to read its log of shard {shard}");
+        words.extend(shortfall.map(|why| format!(". Another log falls short: {why}")));
         Some(Obstacle::Wait(words))
     }
 
     pub fn handle_answer(&mut self, node: NodeId, check: LogCheck, outcome: Result<(), LogFault>) {
         self.answers.insert((node, check), outcome);
     }
+}
+
+/// The end of a refusal: how `command` can do without these `shards`, unless they are all `count` of them.
+pub fn advise_doing_without(command: &str, shards: &[ShardId], count: usize) -> String {
+    if shards.len() == count {
+        return String::new();
+    }
+    let shards = Vec::from_iter(shards.iter().map(ShardId::to_string)).join(",");
+    format!(
+        ". Only if there is no newer store, and those logs are damaged or gone for good, stop every \
+         node and run `{command} --without {shards}`. Those shards then stay out of service, and the \
+         rest serve"
+    )
 }
 
 fn refusal(why: &str) -> Obstacle {

@@ -2,7 +2,7 @@
 
 mod deltas;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -18,10 +18,10 @@ use tidemark_proto::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) use self::deltas::Deltas;
-use super::disputes::{self, Disputes, Inherited};
+use super::disputes::{self, Disputes};
 use super::domains::Domains;
 use super::lost::LostOperations;
-use super::rewind::{GivenUp, Rewound};
+use super::rewind::Rewound;
 use super::sealing::{Lenders, SealedKey};
 use super::witnesses::{Marking, Nodes};
 use super::{Contents, CoordinatorConfig, Swap};
@@ -45,6 +45,8 @@ const DATED_ERA: &str = "era-date";
 const UNCHECKED: &str = "unchecked";
 /// Likewise. It has a [`Source`].
 const SOURCE: &str = "rewound-from";
+/// Likewise. It has the shards that the operator has agreed to do without.
+const WITHOUT: &str = "rewound-without";
 /// An earlier release had the key in the head, in the clear.
 const TOKEN_KEY: &str = "token-key";
 /// One from before there were terms lacks these two.
@@ -54,7 +56,9 @@ const LINEAGE: &str = "lineage";
 const DISKS: &str = "disks";
 /// Only a store that has been rewound has this, and not one that an earlier release rewound.
 const REWOUND: &str = "rewound";
-/// Nor has it this until it has been claimed, beside a node that had a record.
+/// The eras that its rewinds gave up.
+const REWOUND_ERAS: &str = "rewound-eras";
+/// 0.2.0 and 0.3.0 had some of those here, after a list of nodes and a lineage.
 const GIVEN_UP: &str = "given-up";
 /// A store of format 6 or earlier lacks these three.
 const WITNESSES_SINCE: &str = "witnesses-since";
@@ -62,8 +66,6 @@ const STOPPED: &str = "stopped-nodes";
 const DISPUTES: &str = "disputes";
 /// Only a store that was upgraded from before there were terms has this.
 const UPGRADED_AT: &str = "upgraded-at";
-/// Only a store that was upgraded from format 6 has this.
-const INHERITED: &str = "inherited-changes";
 /// Only a leader that keeps a recovery cut writes this.
 const WATCHED: &str = "watched-since";
 /// A store of format 5 or earlier lacks this.
@@ -84,7 +86,8 @@ const ZONES: &str = "zones";
 const MASTERS: &str = "masters";
 const IN_ONE_ZONE: &str = "in-one-zone";
 /// Only earlier releases wrote these, and a claim deletes them.
-const RETIRED: [&str; 3] = ["store-node", "passed-over", "alone-since"];
+const RETIRED: [&str; 5] =
+    ["store-node", "passed-over", "alone-since", "inherited-changes", GIVEN_UP];
 const RECOVERY_PREFIX: &str = "recovery/";
 const NO_KEY: TokenKey = TokenKey([0; 32]);
 
@@ -142,13 +145,11 @@ pub(super) struct Record {
     pub lineage: Lineage,
     /// The last of its rewinds.
     pub rewound: Option<Rewound>,
-    pub given_up: Option<GivenUp>,
     pub disputes: Disputes,
     /// An era and when it began, so that those before it can be forgotten once their tokens have expired.
     pub dated_era: Option<(EraId, Date)>,
     /// The last change that a release from before there were terms made to it.
     pub upgraded_at: Option<Mark>,
-    pub inherited: Option<Inherited>,
     pub watched: Watched,
     pub lost: LostOperations,
 }
@@ -242,11 +243,9 @@ impl Record {
             sealed_key,
             lineage: Lineage::default(),
             rewound: None,
-            given_up: None,
             disputes: Disputes::default(),
             dated_era: None,
             upgraded_at: None,
-            inherited: None,
             watched: Watched::default(),
             lost: LostOperations::default(),
         }
@@ -316,11 +315,9 @@ impl Record {
         marking.since = read_if_any(contents, WITNESSES_SINCE)?.unwrap_or(marking.edition());
         marking.stopped = read_if_any(contents, STOPPED)?.unwrap_or_default();
         marking.announced = read_if_any(contents, Announced::ENTRY)?;
-        let mut inherited = read_if_any(contents, INHERITED)?;
         if format == Announced::INFERRED_IN_FORMAT {
             let (point, edition) = (view.eras.last_progress(&view.frontier), marking.edition());
             marking.announced = Some(Announced { point, edition, lineage: lineage.id() });
-            inherited = Some(Inherited { changes: edition.mark.count });
         }
         let is_sealed = contents.entries.contains_key(TOKEN_KEY);
         if !is_sealed && view.token_key == NO_KEY {
@@ -329,10 +326,7 @@ impl Record {
         let sealed_key = is_sealed.then(|| read(contents, TOKEN_KEY)).transpose()?;
         let watched = read(contents, WATCHED).unwrap_or_default();
         let lost = read(contents, LOST).unwrap_or_default();
-        let has_rewound = contents.entries.contains_key(REWOUND);
-        let rewound = has_rewound.then(|| read(contents, REWOUND)).transpose()?;
-        let has_given_up = contents.entries.contains_key(GIVEN_UP);
-        let given_up = has_given_up.then(|| read(contents, GIVEN_UP)).transpose()?;
+        let rewound = read_rewound(contents)?;
         let disputes = read_if_any(contents, DISPUTES)?.unwrap_or_default();
         let is_upgraded = contents.entries.contains_key(UPGRADED_AT);
         let upgraded_at = match marking.term == Term::default() {
@@ -350,11 +344,9 @@ impl Record {
             sealed_key,
             lineage,
             rewound,
-            given_up,
             disputes,
             dated_era: read(contents, DATED_ERA).ok(),
             upgraded_at,
-            inherited,
             watched,
             lost,
         })
@@ -376,13 +368,7 @@ impl Record {
 
     /// Whether its history lacks `commit`, and no operator has given that up.
     pub fn lacks(&self, commit: &Announced) -> bool {
-        disputes::lacks(&self.view, &self.lineage, self.rewound, self.inherited, commit)
-            && !self.disputes.is_given_up(commit)
-    }
-
-    /// Whether `commit` was made after this record's rewind and without it, and no operator has given it up.
-    pub fn is_outlived_by(&self, commit: &Announced) -> bool {
-        self.rewound.is_some_and(|it| it.is_outlived_at(&commit.edition.mark))
+        disputes::lacks(&self.view, self.rewound.as_ref(), commit)
             && !self.disputes.is_given_up(commit)
     }
 
@@ -435,11 +421,9 @@ impl Record {
             sealed_key,
             lineage,
             rewound,
-            given_up,
             disputes,
             dated_era,
             upgraded_at,
-            inherited,
             ..
         } = self;
         let mut entries = BTreeMap::from([
@@ -463,21 +447,21 @@ impl Record {
         ]);
         entries.extend((!view.streams.is_empty()).then(|| entry(STREAMS, &view.streams)));
         entries.extend((!marking.stopped.is_empty()).then(|| entry(STOPPED, &marking.stopped)));
-        entries.extend(rewound.iter().map(|it| entry(REWOUND, it)));
-        entries.extend(given_up.iter().map(|it| entry(GIVEN_UP, it)));
+        if let Some(Rewound { mark, eras }) = rewound {
+            entries.extend([entry(REWOUND, mark), entry(REWOUND_ERAS, eras)]);
+        }
         entries.extend(marking.announced.iter().map(|it| entry(Announced::ENTRY, it)));
         entries.extend(dated_era.iter().map(|it| entry(DATED_ERA, it)));
         entries.extend(upgraded_at.iter().map(|it| entry(UPGRADED_AT, it)));
-        entries.extend(inherited.iter().map(|it| entry(INHERITED, it)));
         entries.extend(leader_address.map(|address| entry(LEADER_ADDRESS, &(leader, address))));
         let recoveries = view.frontier.recoveries.iter();
         entries.extend(recoveries.map(|(ended, it)| entry(&recovery_name(ended), it)));
         let is_stale = |name: &&String| {
-            ([UNCHECKED, SOURCE, GIVEN_UP, Announced::ENTRY, DATED_ERA, UPGRADED_AT, STREAMS]
+            ([UNCHECKED, SOURCE, WITHOUT, Announced::ENTRY, DATED_ERA, UPGRADED_AT, STREAMS]
                 .contains(&name.as_str())
                 || CLOCK_DATED.contains(&name.as_str())
                 || RETIRED.contains(&name.as_str())
-                || [AHEAD, INHERITED].contains(&name.as_str())
+                || *name == AHEAD
                 || deltas::is_delta(name)
                 || name.starts_with(RECOVERY_PREFIX))
                 && !entries.contains_key(name.as_str())
@@ -548,6 +532,19 @@ pub(super) fn unchecked(contents: &Contents) -> Vec<ShardId> {
     read(contents, UNCHECKED).unwrap_or_default()
 }
 
+/// The shards that a rewound store may be claimed without.
+pub(super) fn without(contents: &Contents) -> BTreeSet<ShardId> {
+    read(contents, WITHOUT).unwrap_or_default()
+}
+
+fn read_rewound(contents: &Contents) -> Result<Option<Rewound>, String> {
+    let Some(mark) = read_if_any(contents, REWOUND)? else { return Ok(None) };
+    let mut eras: BTreeSet<EraId> = read_if_any(contents, REWOUND_ERAS)?.unwrap_or_default();
+    let noted: Option<(Nodes, Lineage, Eras)> = read_if_any(contents, GIVEN_UP)?;
+    eras.extend(noted.iter().flat_map(|(.., eras)| eras.ids()));
+    Ok(Some(Rewound { mark, eras }))
+}
+
 /// The record that a rewind began with.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Source {
@@ -560,10 +557,16 @@ pub(super) fn source(contents: &Contents) -> Option<Source> {
     read(contents, SOURCE).ok()
 }
 
-pub(super) fn write_unchecked(swap: &mut Swap, shards: &[ShardId], source: Source) {
+pub(super) fn write_unchecked(
+    swap: &mut Swap,
+    shards: &[ShardId],
+    without: &BTreeSet<ShardId>,
+    source: Source,
+) {
     // A store that is rewound twice has them already.
-    swap.deletes.retain(|name| ![SOURCE, UNCHECKED].contains(&name.as_str()));
+    swap.deletes.retain(|name| ![SOURCE, UNCHECKED, WITHOUT].contains(&name.as_str()));
     swap.puts.push(entry(SOURCE, &source));
+    swap.puts.push(entry(WITHOUT, without));
     swap.puts.push(entry(UNCHECKED, &shards));
 }
 

@@ -6,17 +6,18 @@
 //! refused, since it names a rewind that the witness's record lacks.
 //!
 //! Such a record outranks every one that lacks the rewind, even if the operator has thought better of
-//! it and gone on from a snapshot. [`Rewound`] tells those records from the ones that were given up by
-//! their times, and [`GivenUp`] by their eras, in case a clock was wrong.
+//! it and gone on from a snapshot. So a rewind gives up only the eras that it could read, and whatever
+//! is committed afterwards is in a new one. A commit of any other era is a [dispute](crate::disputes).
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use serde::{Deserialize, Serialize};
 use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
-use tidemark_proto::{Copies, Edition, EraId, Eras, Kept, Mark, Phase, Term};
+use tidemark_proto::{
+    Announced, Copies, DisputeNote, Edition, EraId, Eras, Kept, Mark, Phase, Term,
+};
 
-use super::record::{Lineage, Record, Source, ahead, may_trail, source, write_unchecked};
+use super::record::{Record, Source, ahead, may_trail, source, write_unchecked};
 use super::sealing::SealedKey;
 use super::witnesses::{MAX_WITNESSES, Marking, Nodes, in_turn};
 use super::{Contents, Site, Swap};
@@ -26,85 +27,54 @@ use super::{Contents, Site, Swap};
 const LEAP_CHANGES: u64 = 1 << 42;
 const LEAP_TURNS: u32 = 1_000_000;
 
-/// The mark that a rewind made. The operator gave up what had been committed by then, and no more.
-///
-/// Of a disk that nobody has read since, only the time tells which it is, since the history that was lost
-/// may have had any eras. So the mark's time is no earlier than that of any change that the rewind knew of.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Rewound(Mark);
+/// What a history's rewinds gave up.
+pub(super) struct Rewound {
+    /// The one that the last of them made. Its time is no earlier than that of any change that it knew of.
+    pub mark: Mark,
+    pub eras: BTreeSet<EraId>,
+}
 
 impl Rewound {
-    /// Whether `other` lacks this rewind, and was last changed before it.
-    pub fn gave_up(&self, other: &Record) -> bool {
-        self.is_missing_from(other) && !self.precedes(&other.marking.mark)
+    pub fn gave_up(&self, commit: &Announced) -> bool {
+        self.eras.contains(&commit.point.era)
     }
 
-    /// Whether `other` lacks this rewind, and has been changed since.
+    pub fn is_missing_from(&self, other: &Record) -> bool {
+        !other.lineage.rewinds.contains(&self.mark.id)
+    }
+
+    /// Whether `other` seems to have gone on after this rewind and without it, though it names no commit
+    /// that shows so. Releases before 0.2.0 name none. The time can only add a refusal.
     pub fn is_outlived_by(&self, other: &Record) -> bool {
-        self.is_missing_from(other) && self.precedes(&other.marking.mark)
+        let Record { view, marking, .. } = other;
+        let is_known = marking.announced.is_some()
+            && self.eras.contains(&view.eras.last_progress(&view.frontier).era);
+        self.is_missing_from(other) && self.precedes(&marking.mark) && !is_known
     }
 
-    /// The same, as far as a mark shows it. That of another rewind may have leapt as far as this one.
+    /// The same, for a disk that shows only a mark. That of another rewind may have leapt as far as this one.
     pub fn is_outlived_at(&self, mark: &Mark) -> bool {
-        mark.count < self.0.count && self.precedes(mark)
-    }
-
-    /// Whether it comes after `mark` in time.
-    pub fn has_passed(&self, mark: &Mark) -> bool {
-        !self.precedes(mark)
-    }
-
-    fn is_missing_from(&self, other: &Record) -> bool {
-        !other.lineage.rewinds.contains(&self.0.id)
+        mark.count < self.mark.count && self.precedes(mark)
     }
 
     fn precedes(&self, mark: &Mark) -> bool {
-        mark.cluster == self.0.cluster && mark.at > self.0.at
+        mark.cluster == self.mark.cluster && mark.at > self.mark.at
     }
 }
 
-/// What a rewind gave up, as far as it could see, and then as far as the first claim after it could.
-#[derive(Serialize, Deserialize)]
-pub(super) struct GivenUp {
-    /// The nodes that were seen to have a record of this history.
-    nodes: Nodes,
-    /// Of the newest of those records.
-    lineage: Lineage,
-    eras: Eras,
-}
-
-impl GivenUp {
-    pub fn of(records: &BTreeMap<NodeId, Kept>) -> Option<GivenUp> {
-        let newest = records.values().max_by_key(|it| it.edition.age_order())?;
-        let Record { lineage, view, .. } = Record::decode_kept(newest).ok()?;
-        let mut this = GivenUp { nodes: Nodes::new(), lineage, eras: view.eras };
-        let is_included = |kept| Record::decode_kept(kept).is_ok_and(|it| this.includes(&it));
-        this.nodes = records.iter().filter(|it| is_included(it.1)).map(|(&node, _)| node).collect();
-        Some(this)
-    }
-
-    fn includes(&self, other: &Record) -> bool {
-        other.lineage.rewinds.iter().all(|id| self.lineage.rewinds.contains(id))
-            && !other.has_parted_from(&self.lineage, &self.eras)
-    }
-
-    /// Whether `other` lacks the rewind, and has commits that were not seen to be given up, though its
-    /// time says that they were. A cluster that goes on from a snapshot does so in a new era.
-    pub fn lacks(&self, rewound: Option<Rewound>, other: &Record) -> bool {
-        rewound.is_some_and(|it| it.gave_up(other)) && !self.includes(other)
-    }
-
-    /// The same, of a node's record. A node that was away may have had anything.
-    pub fn lacks_from(&self, rewound: Option<Rewound>, node: NodeId, other: &Record) -> bool {
-        self.nodes.contains(&node) && self.lacks(rewound, other)
-    }
+/// Every era that `record` knows of, in its own history or another.
+fn eras_of(record: &Record) -> impl Iterator<Item = EraId> {
+    let given_up = record.rewound.iter().flat_map(|it| it.eras.iter().copied());
+    record.view.eras.ids().chain(record.disputes.eras()).chain(given_up)
 }
 
 pub struct Rewind {
     found: Contents,
     record: Record,
     source: Source,
-    given_up: Option<GivenUp>,
+    /// The eras that it has read of, besides the record's.
+    eras: BTreeSet<EraId>,
+    without: BTreeSet<ShardId>,
 }
 
 impl Rewind {
@@ -114,7 +84,7 @@ impl Rewind {
             mark: record.marking.mark,
             is_one_of_two_histories: !record.disputes.open.is_empty(),
         });
-        Ok(Rewind { record, found, source, given_up: None })
+        Ok(Rewind { record, found, source, eras: BTreeSet::new(), without: BTreeSet::new() })
     }
 
     /// Starts from a node's record, whatever was `found` in the store. Other nodes may have another history.
@@ -122,11 +92,7 @@ impl Rewind {
         let mut record = Record::decode_kept(kept)?;
         record.view.revision = record.view.revision.max(found.revision);
         let source = Source { mark: record.marking.mark, is_one_of_two_histories: true };
-        Ok(Rewind { found, record, source, given_up: None })
-    }
-
-    pub fn is_one_of_two_histories(&self) -> bool {
-        self.source.is_one_of_two_histories
+        Ok(Rewind { found, record, source, eras: BTreeSet::new(), without: BTreeSet::new() })
     }
 
     /// A change that the witnesses accepted, and that neither the store nor a given record has.
@@ -154,14 +120,28 @@ impl Rewind {
         if new.record.view.cluster != self.record.view.cluster {
             return Err("it is another cluster's".to_owned());
         }
-        *self = new;
+        let former = std::mem::replace(self, new);
+        self.eras.extend(eras_of(&former.record).chain(former.eras));
         Ok(())
     }
 
-    /// Notes what these nodes have now, so that no clock can make their later commits seem given up.
-    pub fn note_records(&mut self, records: impl Iterator<Item = (NodeId, Kept)>) {
-        let own = records.filter(|(_, it)| it.edition.mark.cluster == self.record.view.cluster);
-        self.given_up = GivenUp::of(&own.collect());
+    /// Gives up the history of a node's record too.
+    pub fn note_record(&mut self, kept: &Kept) {
+        let record = Record::decode_kept(kept).ok();
+        let own = record.iter().filter(|it| it.view.cluster == self.record.view.cluster);
+        self.eras.extend(own.flat_map(eras_of));
+    }
+
+    /// And the commits in a node's note.
+    pub fn note_dispute(&mut self, note: &DisputeNote) {
+        let own =
+            note.commits().filter(|(_, it)| it.edition.mark.cluster == self.record.view.cluster);
+        self.eras.extend(own.map(|(_, it)| it.point.era));
+    }
+
+    /// Lets the cluster start though the logs of these shards fall short.
+    pub fn do_without(&mut self, shards: &[ShardId]) {
+        self.without.extend(shards);
     }
 
     /// Where each node's first worker listens, which may not be where a config says.
@@ -211,7 +191,8 @@ impl Rewind {
         now: WallTime,
         entropy: [u8; 32],
     ) -> Swap {
-        let Rewind { found, mut record, source, given_up } = self;
+        let Rewind { found, mut record, source, mut eras, without } = self;
+        eras.extend(eras_of(&record));
         let (mark, view) = (record.marking.mark, &mut record.view);
         let leaps = 1 + seen
             .map_or(0, |it| (it.count / LEAP_CHANGES).saturating_sub(mark.count / LEAP_CHANGES));
@@ -241,7 +222,7 @@ impl Rewind {
         let known_at = seen.map_or(mark.at, |it| it.at.max(mark.at));
         let mark = Mark { count, id, at: now, ..mark };
         let at = now.max(known_at);
-        (record.rewound, record.given_up) = (Some(Rewound(Mark { at, ..mark })), given_up);
+        record.rewound = Some(Rewound { mark: Mark { at, ..mark }, eras });
         // The operator has vouched for the store, so a witness with another disk, or no record, is no obstacle.
         let (term, former, unmarked) =
             (Term { number: count, id }, Nodes::new(), witnesses.clone());
@@ -260,7 +241,7 @@ impl Rewind {
         record.disputes = Default::default();
         record.lineage.rewinds.push(id);
         let mut swap = record.replace(&found);
-        write_unchecked(&mut swap, unchecked, source);
+        write_unchecked(&mut swap, unchecked, &without, source);
         swap
     }
 }

@@ -18,7 +18,7 @@ const MIN_ENDED: usize = 1024;
 const NEWEST_ENDED: usize = 3;
 
 /// The default is the era in which a cluster is founded, or that of a release that had none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EraId(#[serde(with = "postcard::fixint::le")] pub u32);
 
 /// A place in a cluster's history.
@@ -57,6 +57,10 @@ impl Eras {
     fn extend(&mut self, ended: &[Point], current: EraId) {
         self.ended.extend(ended);
         self.current = current;
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = EraId> {
+        self.ended.iter().map(|end| end.era).chain([self.current])
     }
 
     /// Whether there are more than it always remembers.

@@ -63,7 +63,7 @@ pub use links::{Action, Event, Link, Links, Trust};
 pub use listening::{Delivery, Listen, Published};
 pub use loopback::{Endpoint, Loopback};
 pub use mark::{
-    Announced, Answer, Ask, DisputeNote, Edition, Kept, Mark, Run, Show, Term, Verdict,
+    Announced, Answer, Ask, DisputeNote, Edition, Holder, Kept, Mark, Run, Show, Term, Verdict,
 };
 pub use masters::Masters;
 pub use message::{

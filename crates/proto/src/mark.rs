@@ -1,6 +1,6 @@
 //! What a coordinator and its witnesses say to each other, so that the record never goes back.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -93,17 +93,41 @@ impl Announced {
     }
 }
 
-/// What each side had when a cluster stopped over two histories. Every node keeps a copy.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The commits that were shown while a cluster was stopped over two histories. Every node keeps a copy,
+/// which only grows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DisputeNote {
-    /// Those of the store's record and the nodes'. The note says nothing of a record with another.
-    pub terms: BTreeSet<Term>,
-    /// The commits that nodes showed, and that the store lacked.
-    pub of_nodes: Vec<(NodeId, Announced)>,
-    /// The store's last commit.
-    pub of_store: Option<Announced>,
-    /// The last commit that each node showed, whichever side it was on.
-    pub shown: Vec<(NodeId, Announced)>,
+    /// The latest of each era that each holder showed, in order.
+    commits: Vec<(Holder, Announced)>,
+}
+
+/// Where a commit was found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Holder {
+    Store,
+    Node(NodeId),
+}
+
+impl DisputeNote {
+    pub fn commits(&self) -> impl Iterator<Item = (Holder, Announced)> {
+        self.commits.iter().copied()
+    }
+
+    /// A history that has a commit has the earlier ones of its era, so only the latest is kept.
+    pub fn add(&mut self, commits: impl IntoIterator<Item = (Holder, Announced)>) {
+        self.commits.extend(commits);
+        self.commits.sort_by_key(|(holder, it)| {
+            (*holder, it.point.era, Reverse((it.point.progress, it.edition.age_order())))
+        });
+        self.commits.dedup_by_key(|(holder, it)| (*holder, it.point.era));
+    }
+
+    /// Whether `other` would add nothing to it.
+    pub fn includes(&self, other: &DisputeNote) -> bool {
+        let mut both = self.clone();
+        both.add(other.commits());
+        both == *self
+    }
 }
 
 /// A whole record, as a witness keeps it.

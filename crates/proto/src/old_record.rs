@@ -5,8 +5,8 @@ use tidemark_dpr::{ClusterId, Frontier, WorldLine};
 
 use crate::{Announced, Eras, Kept, Settings, TokenKey};
 
-/// If that commit is the record's last change, it may never have been announced. The coordinator allows
-/// for that.
+/// If that commit is the record's last change, it may never have been announced. Nothing tells, so it
+/// counts as if it had been, and at worst an operator is asked.
 pub(crate) fn last_commit(kept: &Kept) -> Option<Announced> {
     let (format, _, _, _, worldline): (u32, ClusterId, TokenKey, Settings, WorldLine) =
         start_of(kept, "head")?;

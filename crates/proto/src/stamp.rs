@@ -33,4 +33,6 @@ pub struct DiskState {
     pub reached: Version,
     /// What its newest record shows to have been committed.
     pub announced: Option<Announced>,
+    /// Whether it has a [note of a dispute](crate::DisputeNote), which it gives with its reports.
+    pub has_note: bool,
 }

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A149.
 """A store that was rewound under a fast clock gives up another machine's later commits, and asks nobody.
 
 Promise: P1 holds whatever the clocks say (P35), and evidence of later commits is never destroyed.

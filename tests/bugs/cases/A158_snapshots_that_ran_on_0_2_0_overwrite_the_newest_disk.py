@@ -1,4 +1,3 @@
-# Expected to fail: open bug A158.
 """A disk of 0.2.0 that is many commits ahead is overwritten, if the snapshots made more changes before the upgrade. Sibling of A151.
 
 Promise: recovery.md, Two histories: the cluster "stops as soon as a node or the store shows a commit that it lacks" (P18, P90).

@@ -16,6 +16,7 @@ from rig.case import CONTROL, TMP, finish_timed, forbid, need, say, sys, until
 from rig.client import call, is_other, is_refused, settled
 from rig.cluster import Fleet
 from rig.disks import copy, put_back
+from rig.disputes import keep_the_stores_history
 from rig.servers import Etcd
 from rig.slots import key_on
 
@@ -63,7 +64,10 @@ for line in fleet.log("WARN", "ERROR")[known:][-4:]:
 fleet.stop()
 for node, disk in enumerate(disks):
     put_back(f"{TMP}/newest-{node}", disk)
-fleet.start().healthy(20)
+fleet.start()
+if not CONTROL and not is_silent:
+    keep_the_stores_history(fleet)
+fleet.healthy(20)
 value = call(0, "GET", keys[0])
 say("on the newest disks:", fleet.complaints())
 forbid(is_silent or is_other(value, b"new"), f"beside etcd's later record, healthy was {is_silent}, and a read then gave {value}")

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B153.
 """A node that ran on an empty disk counts as still doing so once it is off, so an empty etcd ends the refusal.
 
 Promise: recovery.md, Two histories: the refusal "also holds while a node is off, or etcd is down, empty or old".

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B154.
 """A start on an empty disk still erases a node's commits from the notes, if the refusal began without etcd.
 
 Promise: recovery.md, Two histories: the refusal "also holds while a node is off, or etcd is down, empty or old".

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B155.
 """An old etcd from after the histories parted erases the commits of a node that is off, so an empty etcd ends the refusal.
 
 Promise: recovery.md, Two histories: the refusal "also holds while a node is off, or etcd is down, empty or old".

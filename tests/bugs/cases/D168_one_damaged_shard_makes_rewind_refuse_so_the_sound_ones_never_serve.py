@@ -7,12 +7,13 @@ Trigger: two faults. Of two nodes, the second loses its disk in a blackout, and 
 rewind. That says to put a newer store in place, though there is none. `accept lost-shards` and `backup --without` need a leader, which
 needs the rewind. Moving the shard's directory aside changes nothing.
 
-With --control no shard is damaged.
+The rewind must do without that shard once the operator names it, as its refusal says, and not before. With --control no shard is damaged.
 """
 
+import re
 import shutil
 
-from rig.case import CONTROL, finish_timed, need, say, until
+from rig.case import CONTROL, finish_timed, forbid, need, say, until
 from rig.client import count_kept
 from rig.cluster import Fleet
 from rig.slots import key_on
@@ -40,6 +41,11 @@ if until(serves, 8):
 say(fleet.complaints())
 fleet.stop()
 code, words = fleet.run("rewind", "--yes")
+if not CONTROL:
+    forbid(code == 0, "the rewind passed over a damaged shard that nobody had named")
+    advice = re.search(r"`tidemark rewind --config \S+ --without ([\d,]+)`", words)
+    forbid(not advice or str(damaged) not in advice[1].split(","), f"the refusal names no command for shard {damaged}: {words}")
+    code, words = fleet.run("rewind", "--yes", "--without", advice[1])
 fleet.start()
 back = until(serves, 20)
 finish_timed(

@@ -1,7 +1,7 @@
-# Expected to fail: open bug D205.
-"""The commits of a disk that has been replaced keep the cluster from serving, while that node is off.
+"""A dispute that the operator ends by putting disks back must not wait for a node that is off.
 
-Promise: recovery.md, Two histories: to keep a node's history, "put back the disks and the store that belong with it".
+Promise: recovery.md, Two histories: to keep a node's history, put back the disks and the store that belong with it, and run
+`accept lost-commits`.
 
 Trigger: etcd and nodes 0 to 3 are of one history, and node 4 of another, which the operator chooses. Every node runs on that history's disk.
 They stop, its etcd is put back too, and all but node 3 start.
@@ -9,8 +9,9 @@ They stop, its etcd is put back too, and all but node 3 start.
 In the control node 3 starts too.
 """
 
-from rig.case import CONTROL, finish_timed, need
-from rig.client import settled
+from rig.case import CONTROL, finish_timed, forbid
+from rig.client import is_other, is_refused, settled
+from rig.disputes import keep_the_stores_history
 from rig.histories import Histories
 
 scene = Histories(5)
@@ -30,7 +31,7 @@ scene.etcd.kill()
 scene.put_back_etcd("confirmed")
 scene.etcd.start()
 fleet.start(*(fleet.nodes if CONTROL else (0, 1, 2, 4)))
+keep_the_stores_history(fleet)
 value = settled(0, "GET", "key", seconds=35)
-is_blamed = "Node 3 has shown commits" in str(fleet.complaints())
-need(is_blamed or value == b"confirmed", f"the cluster waits for something else: {fleet.complaints()}")
-finish_timed(is_blamed, f"every disk and etcd are of one history, and a read gives {value}")
+forbid(is_other(value, b"confirmed"), f"after the choice, a read gives {value}")
+finish_timed(is_refused(value), f"after the choice, a read gives {value}: {fleet.complaints()}")

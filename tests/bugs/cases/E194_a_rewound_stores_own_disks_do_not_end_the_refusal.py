@@ -1,6 +1,6 @@
-"""The disks that belong with a store that was just rewound do not end the refusal over two histories.
+"""The refusal over two histories must end in favour of a store that was just rewound, once its own disks are back.
 
-Promise: recovery.md, Two histories: to keep the store's history, "give each node that `status` names the disk that belongs with the store".
+Promise: recovery.md, Two histories: to keep the store's history, run `accept lost-commits`.
 
 Trigger: a stopped cluster is rewound, and set aside before it starts. The cluster goes on from a snapshot. The rewound store comes back,
 and the cluster refuses. The operator gives every node the disk that was set aside with that store.
@@ -14,6 +14,7 @@ from rig.case import CONTROL, TMP, finish_timed, forbid, need, until
 from rig.client import is_other, is_refused, settled
 from rig.cluster import start_fleet
 from rig.disks import copy, put_back
+from rig.disputes import keep_the_stores_history
 
 fleet = start_fleet(3, 6)
 parts = {"store": f"{fleet.dir}/0/coordinator"} | {str(node): fleet.data_dir(node) for node in fleet.nodes}
@@ -50,6 +51,7 @@ time.sleep(2)
 fleet.kill()
 restore("rewound", "0", "1", "2")
 fleet.start()
+keep_the_stores_history(fleet)
 value = settled(0, "GET", "key", seconds=30)
 complaints = fleet.complaints()
 need(isinstance(value, bytes) or "another history" in str(complaints), f"it neither serves nor refuses: {complaints}")

@@ -1,8 +1,7 @@
-# Expected to fail: open bug E197.
-"""A copy of one history is refused as two histories, if the node with a note of the dispute starts first.
+"""One choice ends the refusal in a copy of one history, even if the node with a note of the dispute starts first.
 
-Promise: recovery.md, Two histories: to keep a node's history, "stop every node, put back the disks and the store that belong with it, and
-start them". And Move or copy disks: to run a copy of a cluster, "give it other ports or addresses".
+Promise: recovery.md, Two histories: to keep a node's history, put back the disks and the store that belong with it, and run
+`accept lost-commits`. And Move or copy disks: to run a copy of a cluster, "give it other ports or addresses".
 
 Trigger: nodes 0 and 1 have run from snapshots, and node 2 shows later commits. Copies of the three disks of node 2's history start at
 other addresses, in the order 2, 0, 1.
@@ -13,10 +12,11 @@ In the control they start at the same addresses.
 import os
 import time
 
-from rig.case import CONTROL, TMP, finish_timed, need, say, until
-from rig.client import address, settled
+from rig.case import CONTROL, TMP, finish_timed, forbid, need, say, until
+from rig.client import address, is_other, is_refused, settled
 from rig.cluster import Fleet
 from rig.disks import copy, put_back
+from rig.disputes import keep_the_stores_history
 
 fleet = Fleet("fleet", 3, shards=6).start()
 parts = [f"{fleet.dir}/0", f"{fleet.dir}/1"]
@@ -63,8 +63,9 @@ time.sleep(5)
 fleet.start(0)
 time.sleep(5)
 fleet.start(1)
+keep_the_stores_history(fleet)
 value = settled(2 if CONTROL else 5, "GET", "key", seconds=15)
 complaints = fleet.complaints()
 say(complaints)
-need(isinstance(value, bytes) or "store lacks" in str(complaints), "it neither serves nor refuses")
-finish_timed(value != b"confirmed", f"every disk and the store are of one history, and a read gives {value}")
+forbid(is_other(value, b"confirmed"), f"after the choice, a read gives {value}")
+finish_timed(is_refused(value), f"after the choice, a read gives {value}")

@@ -17,6 +17,20 @@ fn give_up_the_other_history(cluster: &mut Cluster) {
     running.stop();
 }
 
+/// Waits until all are ready. A dispute that the nodes had time to note outlasts the disks that caused
+/// it, so this makes the choice if it is asked to.
+fn choose_if_asked(running: &mut [Running], accept: impl Fn() -> std::process::Command) {
+    eventually("the cluster to be ready", || {
+        if running.iter().any(|it| it.output().contains("run `tidemark accept lost-commits`")) {
+            accept().output().unwrap();
+        }
+        running.iter().all(Running::has_said_ready)
+    });
+    running.iter_mut().for_each(Running::wait_until_ready);
+}
+
+const ACCEPT: &str = "accept lost-commits --yes";
+
 /// The disks are put back from a snapshot, and the cluster goes on. The history that was given up had
 /// more leaders, so its record has the higher term.
 #[test]
@@ -117,7 +131,8 @@ fn a_store_from_a_rewind_that_was_given_up_does_not_replace_the_history_that_wen
     disputed(&mut cluster, "nodes 1 and 2 have the record of another history").stop();
     fs::remove_file(cluster.dir().join("coordinator/store.redb")).unwrap();
     fs::remove_dir_all(node_dir(&cluster, 0)).unwrap();
-    cluster.start(THREE_NODES);
+    let mut running = [cluster.spawn(THREE_NODES)];
+    choose_if_asked(&mut running, || cluster.command(ACCEPT));
     assert_eq!(cluster.connect().counters(SHARDS), [2; SHARDS]);
 }
 
@@ -204,7 +219,9 @@ impl Histories {
         wait_until_it_says(&running[0], "the record of another history");
         running.iter_mut().for_each(Running::stop);
         self.swap("abandoned", parts);
-        self.assert_counters(2);
+        let mut running: Vec<_> = (0..self.nodes).map(|id| self.fleet.spawn(id)).collect();
+        choose_if_asked(&mut running, || self.fleet.command(ACCEPT));
+        assert_eq!(self.fleet.0.connect().counters(SHARDS), [2; SHARDS]);
     }
 
     /// Puts back the record that a node had as a witness. With one copy its logs must stay, since even
@@ -467,6 +484,29 @@ fn a_rewind_that_was_never_used_does_not_give_up_what_was_committed_after_it() {
     histories.put_the_snapshot_back();
     histories.count(1, 2);
     histories.assert_refused(&["coordinator"], 2);
+}
+
+/// The command's machine has gone back whole, and cannot read the others, which went on in later eras.
+#[test]
+fn commits_that_a_rewind_never_heard_of_are_given_up_only_by_a_second_command() {
+    for nodes in [2, 3] {
+        let histories = Histories::begin(nodes);
+        let fleet = &histories.fleet;
+        histories.count(1, nodes);
+        histories.swap("snapshot", FIRST_MACHINE);
+        let others = || (1..nodes).map(|id| format!("node-{id}"));
+        let places = |name: String| (fleet.0.dir().join(&name), histories.aside(&name));
+        others().map(places).for_each(|(own, aside)| fs::rename(own, aside).unwrap());
+        histories.rewind();
+        others().map(places).for_each(|(own, aside)| fs::rename(aside, own).unwrap());
+
+        let _running: Vec<_> = (0..nodes).map(|id| fleet.spawn(id)).collect();
+        fleet.wait_for_problem(["node 1 has the", "nodes 1 and 2 have"][usize::from(nodes) - 2]);
+        fleet.wait_for_problem("run `tidemark accept lost-commits`");
+        fleet.run(ACCEPT);
+        fleet.wait_until_healthy();
+        assert_eq!(fleet.0.connect().counters(SHARDS), [1; SHARDS]);
+    }
 }
 
 /// Both histories have leapt as far, and the one that was given up has had more leaders.

@@ -5,37 +5,36 @@
 //! cut their logs back to this record, so each is judged before it is admitted.
 
 use tidemark_dpr::NodeId;
-use tidemark_proto::{Answer, Ask, DiskState, Join, Show, Term, Verdict};
+use tidemark_proto::{Announced, Answer, Ask, Join, Show, Term, Verdict};
 
 use super::context::Context;
 use super::marks::Marks;
-use crate::disputes::{self, Disputes, Inherited};
+use crate::disputes::{self, Disputes};
 use crate::record::{Lineage, Record};
-use crate::rewind::{GivenUp, Rewound};
+use crate::rewind::Rewound;
 
 /// Where this leader's record comes from. The fields are those of [`Record`].
 pub(super) struct History {
     pub lineage: Lineage,
     pub rewound: Option<Rewound>,
-    pub given_up: Option<GivenUp>,
     pub disputes: Disputes,
-    pub inherited: Option<Inherited>,
 }
 
 impl History {
-    /// Whether a node's disk shows a commit that this history lacks.
-    pub fn is_disputed_by(&self, cx: &Context, marks: &Marks, disk: &DiskState) -> bool {
-        disk.announced.is_some_and(|commit| {
-            commit.edition.term != marks.stored().term
-                && disputes::lacks(&cx.view, &self.lineage, self.rewound, self.inherited, &commit)
-                && !self.disputes.is_given_up(&commit)
-        })
+    /// Whether this history lacks a commit that a node's disk or note shows.
+    pub fn lacks(&self, cx: &Context, marks: &Marks, commit: &Announced) -> bool {
+        commit.edition.term != marks.stored().term
+            && disputes::lacks(&cx.view, self.rewound.as_ref(), commit)
+            && !self.disputes.is_given_up(commit)
     }
 
     /// Whether the joining node's mark shows that it went on after the last rewind, and without it.
     pub fn is_contested_by_mark(&self, join: &Join) -> bool {
-        self.rewound.zip(join.mark).is_some_and(|(rewound, it)| rewound.is_outlived_at(&it.mark))
-            && !join.disk.state.announced.is_some_and(|it| self.disputes.is_given_up(&it))
+        let mark = join.mark.filter(|_| join.disk.state.announced.is_none());
+        self.rewound
+            .as_ref()
+            .zip(mark)
+            .is_some_and(|(rewound, it)| rewound.is_outlived_at(&it.mark))
     }
 
     /// Whether `node` reports a record that this leader's must not replace.
@@ -54,22 +53,24 @@ impl History {
         // As in a claim, one that has parted has only an old disk if two nodes back this record.
         let has_parted = has_only_witness_besides(marks, node)
             && marks.stored().edition().refutes(&kept.edition)
-            && (theirs.has_parted_from(&self.lineage, &cx.view.eras)
-                || self
-                    .given_up
-                    .as_ref()
-                    .is_some_and(|it| it.lacks_from(self.rewound, node, &theirs)));
-        has_parted || self.rewound.is_some_and(|it| it.is_outlived_by(&theirs))
+            && theirs.has_parted_from(&self.lineage, &cx.view.eras);
+        has_parted || self.rewound.as_ref().is_some_and(|it| it.is_outlived_by(&theirs))
     }
 }
 
-/// What a joining worker must answer before it is admitted, if its mark leaves room for doubt.
+/// What a joining worker must answer before it is admitted, if it has a note of a dispute, or its mark
+/// leaves room for doubt.
 pub fn question_for(cx: &Context, marks: &Marks, join: &Join) -> Option<Show> {
     let known = marks.stored().edition();
     let is_in_doubt = has_only_witness_besides(marks, join.worker.node)
         && join.mark.is_some_and(|mark| mark.term != known.term);
     let (cluster, ask) = (Some(cx.view.cluster), Ask::Report { known: Some(known) });
-    is_in_doubt.then_some(Show { cluster, term: Term::default(), round: 0, ask })
+    (is_in_doubt || join.disk.state.has_note).then_some(Show {
+        cluster,
+        term: Term::default(),
+        round: 0,
+        ask,
+    })
 }
 
 fn has_only_witness_besides(marks: &Marks, node: NodeId) -> bool {

@@ -52,9 +52,10 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
-    ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions, Detour, DiskState, Join,
-    KeptOffer, LastReports, Lateness, Link, Links, NewStream, OperatorToCoordinator,
-    ProgressReport, Revision, Risk, SavedReports, Show, Term, Verdict, WorkerId,
+    ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions, Detour, DiskState,
+    DisputeNote, Join, KeptOffer, LastReports, Lateness, Link, Links, NewStream,
+    OperatorToCoordinator, ProgressReport, Revision, Risk, SavedReports, Show, Term, Verdict,
+    WorkerId,
 };
 
 pub use self::admission::ALREADY_RUNNING;
@@ -107,7 +108,7 @@ impl Leader {
         vigil: Vigil,
         now: Now,
     ) -> Leader {
-        let Record { lineage, rewound, given_up, disputes, inherited, .. } = record;
+        let Record { lineage, rewound, disputes, .. } = record;
         let mut marks =
             Marks::new(record.marking, witnesses, lineage.id(), config.mark_seed(), now);
         let mut cx = Context::new(config, record.view, record.positions, vigil, now.time);
@@ -124,7 +125,7 @@ impl Leader {
             feeds: Feeds::default(),
             space: Space::default(),
             surveys: Surveys::default(),
-            history: History { lineage, rewound, given_up, disputes, inherited },
+            history: History { lineage, rewound, disputes },
             notes: Notes::default(),
             cx,
         }
@@ -201,8 +202,10 @@ impl Leader {
         }) || join.mark.is_some_and(|mark| self.publisher.marks.is_refuted_by(&mark))
     }
 
-    pub fn is_disputed_by(&self, disk: &DiskState) -> bool {
-        self.history.is_disputed_by(&self.cx, &self.publisher.marks, disk)
+    pub fn is_disputed_by(&self, disk: &DiskState, note: Option<&DisputeNote>) -> bool {
+        let noted = note.into_iter().flat_map(DisputeNote::commits).map(|(_, commit)| commit);
+        let mut commits = disk.announced.into_iter().chain(noted);
+        commits.any(|it| self.history.lacks(&self.cx, &self.publisher.marks, &it))
     }
 
     pub fn is_contested_by_mark(&self, join: &Join) -> bool {

@@ -104,9 +104,11 @@ impl Standby {
             (None, Some(found)) => (found, contents.clone()),
             (None, None) => return self.consider_founding(now, config),
         };
-        let is_later =
-            |it: &Edition| record.rewound.is_some_and(|own| own.is_outlived_at(&it.mark));
-        let later = self.evidence.marks.iter().find(|(_, it)| is_later(it)).map(|(&node, _)| node);
+        let is_later = |&(&node, it): &(&NodeId, &Edition)| {
+            record.rewound.as_ref().is_some_and(|own| own.is_outlived_at(&it.mark))
+                && !self.judge.has_shown_a_commit(node)
+        };
+        let later = self.evidence.marks.iter().find(is_later).map(|(&node, _)| node);
         if let Some(node) = self.outliver.or(later) {
             return Err(two_histories(node));
         }
@@ -228,18 +230,15 @@ impl Standby {
         let edition = found.marking.edition();
         let ahead = self.evidence.marks.iter().filter(|(_, it)| it.refutes(&edition));
         let ahead: Vec<_> = ahead.map(|(&node, _)| node).collect();
-        if newer.rewound.is_some_and(|it| it.is_outlived_by(found)) {
+        if newer.rewound.as_ref().is_some_and(|it| it.is_outlived_by(found)) {
             return ahead.first().map_or(Ok(false), |&node| Err(two_histories(node)));
         }
         // A rewind that was given up is another history too, but a lone node has no other to ask.
         let is_rewound_alone = own.rewinds != theirs.rewinds && layout.nodes.len() == 1;
         // Nor need another be asked if only this machine has gone back to before the rewind.
-        let is_only_old = newer.rewound.is_some_and(|it| it.gave_up(found))
+        let is_only_old = newer.rewound.as_ref().is_some_and(|it| it.is_missing_from(found))
             && self.unrewound.iter().all(|&node| node == config.node);
-        let has_gone_on = newer.given_up.as_ref().is_some_and(|it| it.lacks(newer.rewound, found));
-        if (!has_gone_on && (is_rewound_alone || is_only_old))
-            || !eras.have_parted_from(frontier, &newer.view.eras)
-        {
+        if is_rewound_alone || is_only_old || !eras.have_parted_from(frontier, &newer.view.eras) {
             return Ok(true);
         }
         // Terms do not order two histories. Only one disk strays at a time, so two nodes settle it.

@@ -1,15 +1,14 @@
 //! A standby's side of a [dispute](crate::disputes): it gathers what the disks show, judges the record
 //! that it would claim, and has the store note the outcome.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
-use tidemark_proto::{Announced, DiskState, Dispute, Point, Revision, Risk, WorkerId};
+use tidemark_proto::{Announced, DiskState, Dispute, Holder, Point, Revision, Risk, WorkerId};
 
-use super::notes::{Notes, latest_of_each_era};
+use super::notes::Notes;
 use crate::disputes::{Disputes, describe};
 use crate::record::{Record, is_noted_ahead, may_trail, write_disputes};
 use crate::{Contents, Swap};
@@ -49,6 +48,8 @@ impl Order {
 
 #[derive(Default)]
 pub(super) struct Judge {
+    /// Whether the store is only the one [in memory](crate::fallback).
+    pub is_without_store: bool,
     /// What each worker last found on its disk.
     disks: BTreeMap<WorkerId, DiskState>,
     /// As the store last had them.
@@ -88,6 +89,10 @@ impl Judge {
         disk.announced.is_some_and(|it| self.stored.is_given_up(&it))
     }
 
+    pub fn has_shown_a_commit(&self, node: NodeId) -> bool {
+        self.on_disks().any(|(holder, _)| holder == Holder::Node(node))
+    }
+
     /// Whether the disk shows a commit that keeps `record` from being claimed.
     pub fn objects(&self, disk: &DiskState, record: &Record) -> bool {
         !self.is_given_up(disk) && disk.announced.is_some_and(|it| record.lacks(&it))
@@ -101,10 +106,7 @@ impl Judge {
         (found, contents): (Option<&Record>, &Contents),
         (newest, source): (&Record, &Contents),
     ) -> Option<Objection> {
-        let is_lacked = |it: &Announced| newest.lacks(it) || newest.is_outlived_by(it);
-        let notes = self.notes.in_force(found, newest);
-        let mut of_stores = notes.iter().filter_map(|it| it.of_store);
-        let of_former_store = of_stores.find(|it| is_lacked(it) && !self.stored.is_given_up(it));
+        let of_former_store = self.of_former_store(newest);
         // An empty store gets its own side's record, or `accept` would give up the wrong nodes.
         if let Some(commit) = of_former_store.filter(|_| found.is_none())
             && !self.commits_beyond(newest).is_empty()
@@ -121,48 +123,39 @@ impl Judge {
         let mut disputes = self.stored.clone();
         disputes.open = self.commits_beyond(own);
 
-        // What only a note shows stays out of the store, since a newer record may yet void that note.
-        let noted = notes.iter().flat_map(|it| it.of_nodes.iter().copied());
-        let noted = noted.filter(|(node, commit)| self.is_still_open(*node, commit, own));
-        let mut open: Vec<_> = noted.chain(disputes.open.clone()).collect();
-        // A node that is off still objects, though the store that was on its side has gone.
-        let shown = self.last_shown(newest);
-        let mut of_absent_nodes = shown.clone();
-        of_absent_nodes.retain(|(node, commit)| {
-            !self.notes.is_without_store
-                && open.iter().all(|(it, _)| it != node)
-                && newest.lacks(commit)
-                && self.is_still_open(*node, commit, own)
-        });
-        open.extend(&of_absent_nodes);
-        open.sort_by_key(|(node, it)| (*node, it.edition.age_order()));
+        let of_nodes = disputes.open.iter().map(|(&node, &it)| (Holder::Node(node), it));
+        let mut open: Vec<_> = self.noted_beyond(own).chain(of_nodes).collect();
+        open.sort_by_key(|(holder, it)| (*holder, it.edition.age_order()));
         open.dedup();
 
-        let of_store = own.marking.announced.filter(is_lacked);
+        let of_store = own.marking.announced.filter(|it| newest.lacks(it));
         let lacked =
             || open.iter().map(|(_, it)| it).filter(|it| newest.lacks(it)).chain(&of_store);
         let has_parted = lacked().any(|it| !it.edition.refutes(&newest.marking.edition()));
-        let may_give_up = lacked().next().is_some()
-            && !open.is_empty()
-            && (has_parted || disputes == self.stored);
         let kept =
             if of_store.is_some() || planted("both sides are given up") { own } else { newest };
+        // Its commits cannot be given up behind its back, since it would return with them.
+        let of_absent_store = self.of_former_store(kept).filter(|_| self.is_without_store);
+        let may_give_up = lacked().next().is_some()
+            && !open.is_empty()
+            && of_absent_store.is_none()
+            && (has_parted || disputes == self.stored);
         let mut others = other_side(&open, newest, of_store.is_some());
+        let words = self.explain(kept, &others, has_parted, may_give_up);
         self.offer = may_give_up.then(|| Dispute {
-            words: explain(kept, &others, has_parted, may_give_up),
+            words: words.clone(),
             commits: others.iter().map(|(_, it)| it.point).collect(),
         });
-        let objection = lacked().next().map(|_| {
-            let words = explain(kept, &others, has_parted, may_give_up);
-            if has_parted { Objection::Parted(words) } else { Objection::Behind(words) }
-        });
-        let of_absent_store = of_former_store.filter(|_| self.notes.is_without_store);
-        let objection =
-            objection.or_else(|| Some(Objection::Parted(explain_absent_store(&of_absent_store?))));
-        // The notes keep their sides until such a node reports, since it may have another disk by now.
-        if of_absent_nodes.is_empty() && (has_parted || may_give_up || of_absent_store.is_some()) {
-            let shown = self.notes.with_stores_side(newest, shown);
-            self.notes.spread(own, &open, shown, &notes);
+        let objection = match of_absent_store {
+            Some(commit) => Some(Objection::Parted(explain_absent_store(&commit))),
+            None if has_parted => Some(Objection::Parted(words)),
+            None => lacked().next().map(|_| Objection::Behind(words)),
+        };
+        if has_parted || may_give_up || of_absent_store.is_some() {
+            let in_store = found.filter(|_| !self.is_without_store);
+            let in_store = in_store.and_then(|it| Some((Holder::Store, it.marking.announced?)));
+            let shown: Vec<_> = self.on_disks().chain(in_store).chain(open.clone()).collect();
+            self.notes.spread(own.view.cluster, shown.into_iter());
         } else {
             self.notes.stop_spreading();
         }
@@ -177,9 +170,13 @@ impl Judge {
         let is_accepted = may_give_up && now >= self.awaits_records_until && !others.is_empty();
         if is_accepted {
             reached("coordinator: an operator gives up another history");
-            let ids: Vec<_> = others.iter().map(|(node, _)| node.0).collect();
-            tracing::warn!("an operator has given up the commits that only nodes {ids:?} have");
-            disputes.give_up(&others, &kept.view);
+            match &nodes_among(&others)[..] {
+                [] => tracing::warn!("an operator has given up the commits of an earlier store"),
+                ids => tracing::warn!(
+                    "an operator has given up the commits that only nodes {ids:?} have"
+                ),
+            }
+            disputes.give_up(others.iter().map(|&(_, commit)| commit), &kept.view);
         }
         let since = *self.unnoted_since.get_or_insert(now);
         if disputes == self.stored {
@@ -199,7 +196,7 @@ impl Judge {
     /// The latest commit that each node has shown, now or earlier, of those that `own` lacks.
     fn commits_beyond(&self, own: &Record) -> BTreeMap<NodeId, Announced> {
         let mut open = self.stored.open.clone();
-        open.retain(|&node, commit| self.is_still_open(node, commit, own));
+        open.retain(|_, commit| self.is_open(commit, own));
         for (worker, disk) in self.disks.iter().filter(|(_, it)| self.objects(it, own)) {
             let both = disk.announced.into_iter().chain(open.remove(&worker.node));
             open.extend(both.max_by_key(|it| it.point.progress).map(|it| (worker.node, it)));
@@ -207,44 +204,91 @@ impl Judge {
         open
     }
 
-    /// The latest commit on each node's disk. The notes speak only for nodes that have not reported.
-    fn last_shown(&self, newest: &Record) -> Vec<(NodeId, Announced)> {
-        let on_disks = self.disks.iter().filter_map(|(it, disk)| Some((it.node, disk.announced?)));
-        let mut shown: Vec<_> = on_disks.collect();
-        shown.sort_by_key(|(node, it)| (*node, Reverse(it.point.progress)));
-        shown.dedup_by_key(|(node, _)| *node);
-        let noted = self.notes.shown(newest);
-        shown.extend(noted.filter(|(node, _)| self.disks.keys().all(|it| it.node != *node)));
-        latest_of_each_era(shown)
+    fn on_disks(&self) -> impl Iterator<Item = (Holder, Announced)> {
+        self.disks.iter().filter_map(|(it, disk)| Some((Holder::Node(it.node), disk.announced?)))
     }
 
-    fn is_still_open(&self, node: NodeId, commit: &Announced, own: &Record) -> bool {
-        own.lacks(commit) && !self.stored.is_given_up(commit) && !self.has_own_disk_back(node, own)
-    }
-
-    /// Whether the node has since been started on the disk that `own` names, and that is of its history.
-    /// A rewind names no disks, and takes any of its cluster's that are from before it.
-    fn has_own_disk_back(&self, node: NodeId, own: &Record) -> bool {
-        let named = own.marking.disks.stamps.get(&node);
-        let is_own = |disk: &DiskState| {
-            let is_named = disk.stamp.zip(named).is_some_and(|(it, &named)| it.continues(named));
-            let cluster = disk.announced.map(|it| it.edition.mark.cluster);
-            disk.needs_count
-                && (is_named || (own.is_just_rewound() && cluster == Some(own.view.cluster)))
-                && disk.announced.is_some_and(|it| !own.lacks(&it))
+    /// The noted commits that `record` lacks, whatever their holders have now.
+    fn noted_beyond(&self, record: &Record) -> impl Iterator<Item = (Holder, Announced)> {
+        let is_void = |holder| match holder {
+            Holder::Store => planted("a store that is replaced gives its commits up"),
+            Holder::Node(node) => {
+                planted("a disk that is replaced gives its commits up")
+                    && self.disks.keys().any(|it| it.node == node)
+            }
         };
-        let mut disks = self.disks.iter().filter(|(worker, _)| worker.node == node).peekable();
-        disks.peek().is_some() && disks.all(|(_, disk)| is_own(disk))
+        self.notes
+            .commits()
+            .filter(move |(holder, it)| self.is_open(it, record) && !is_void(*holder))
+    }
+
+    /// A commit that the store once showed, and that `record` lacks.
+    fn of_former_store(&self, record: &Record) -> Option<Announced> {
+        self.noted_beyond(record).find(|(holder, _)| *holder == Holder::Store).map(|(_, it)| it)
+    }
+
+    /// What each side has, and how to choose. `own` is the store's side.
+    fn explain(
+        &self,
+        own: &Record,
+        open: &[(Holder, Announced)],
+        has_parted: bool,
+        may_give_up: bool,
+    ) -> String {
+        let stored = own.marking.announced.as_ref().map_or("its start".to_owned(), describe);
+        let rank =
+            |(holder, it): &&(Holder, Announced)| (*holder != Holder::Store, it.point.progress);
+        let Some(&(holder, latest)) = open.iter().max_by_key(rank) else {
+            return format!(
+                "the nodes have the record of another history than the coordinator's store, as when they \
+                 have been started from a snapshot. The store has commits up to {stored}, which they lack. \
+                 Nothing is served or overwritten until you stop every node and choose. To keep those \
+                 commits, put the newest disks back. To give them up, run `tidemark rewind --from DIR` \
+                 with a node's data directory"
+            );
+        };
+        // A node that has since been given a disk of the store's side is named only if no other is left.
+        let mut against = open.to_vec();
+        against
+            .retain(|(holder, _)| !self.on_disks().any(|it| it.0 == *holder && !own.lacks(&it.1)));
+        let subject = name_all(if nodes_among(&against).is_empty() { open } else { &against });
+        let holder = name(holder);
+        let verb = if subject.starts_with("nodes") { "have" } else { "has" };
+        let what = if has_parted { "the record of another history" } else { "a later record" };
+        let sides = format!(
+            "{subject} {verb} {what} than the coordinator's store. {}{} has shown commits up to {}, which \
+             the store lacks. The store's own go up to {stored}",
+            holder[..1].to_uppercase(),
+            &holder[1..],
+            describe(&latest)
+        );
+        if !may_give_up {
+            return sides;
+        }
+        let is_shown = self.on_disks().any(|(_, it)| own.lacks(&it));
+        let gone =
+            if is_shown { "" } else { " No disk in use has them now, but that is no choice." };
+        format!(
+            "{sides}.{gone} Nothing is served or overwritten until you choose. To keep {holder}'s commits, \
+             start every node and the store from the disks that belong with it. If those are gone, stop \
+             every node and run `tidemark rewind --from DIR`, where DIR has that history's files \
+             `record.*`. {}",
+            Risk::LostCommits.advice()
+        )
+    }
+
+    fn is_open(&self, commit: &Announced, record: &Record) -> bool {
+        record.lacks(commit) && !self.stored.is_given_up(commit)
     }
 }
 
 /// Those of the `open` commits that an operator would give up to keep the store's history. The store may
 /// only be old, so the rest may continue it. They are judged again once these are gone.
 fn other_side(
-    open: &[(NodeId, Announced)],
+    open: &[(Holder, Announced)],
     newest: &Record,
     is_newest_other: bool,
-) -> Vec<(NodeId, Announced)> {
+) -> Vec<(Holder, Announced)> {
     let mut others = open.to_vec();
     others.retain(|(_, it)| newest.lacks(it) != is_newest_other);
     if others.is_empty() || planted("both sides are given up") { open.to_vec() } else { others }
@@ -258,47 +302,31 @@ fn explain_absent_store(commit: &Announced) -> String {
     )
 }
 
-/// What each side has, and how to choose. `own` is the store's side.
-fn explain(
-    own: &Record,
-    open: &[(NodeId, Announced)],
-    has_parted: bool,
-    may_give_up: bool,
-) -> String {
-    let stored = own.marking.announced.as_ref().map_or("its start".to_owned(), describe);
-    let Some((node, latest)) = open.iter().max_by_key(|(_, it)| it.point.progress) else {
-        return format!(
-            "the nodes have the record of another history than the coordinator's store, as when they \
-             have been started from a snapshot. The store has commits up to {stored}, which they lack. \
-             Nothing is served or overwritten until you stop every node and choose. To keep those \
-             commits, put the newest disks back. To give them up, run `tidemark rewind --from DIR` \
-             with a node's data directory"
-        );
-    };
-    let mut ids: Vec<_> = open.iter().map(|(node, _)| node.to_string()).collect();
-    ids.dedup();
-    let subject = match &ids[..] {
-        [others @ .., last] if !others.is_empty() => {
-            format!("nodes {} and {last} have", others.join(", "))
-        }
-        _ => format!("node {node} has"),
-    };
-    let what = if has_parted { "the record of another history" } else { "a later record" };
-    let sides = format!(
-        "{subject} {what} than the coordinator's store. Node {node} has shown commits up to {}, which \
-         the store lacks. The store's own go up to {stored}",
-        describe(latest)
-    );
-    if !may_give_up {
-        return sides;
+fn name(holder: Holder) -> String {
+    match holder {
+        Holder::Store => "an earlier store".to_owned(),
+        Holder::Node(node) => format!("node {node}"),
     }
-    format!(
-        "{sides}. Nothing is served or overwritten until you choose. To keep node {node}'s commits, \
-         start every node and the store from the disks that belong with it. If those are gone, stop \
-         every node and run `tidemark rewind --from DIR`, where DIR has node {node}'s files \
-         `record.*`. {}",
-        Risk::LostCommits.advice()
-    )
+}
+
+fn nodes_among(commits: &[(Holder, Announced)]) -> Vec<u16> {
+    let id = |(holder, _): &(Holder, Announced)| match holder {
+        Holder::Store => None,
+        Holder::Node(node) => Some(node.0),
+    };
+    let mut ids: Vec<_> = commits.iter().filter_map(id).collect();
+    ids.dedup();
+    ids
+}
+
+/// The nodes among the holders of these `commits`, or else the store.
+fn name_all(commits: &[(Holder, Announced)]) -> String {
+    let ids: Vec<_> = nodes_among(commits).iter().map(u16::to_string).collect();
+    match &ids[..] {
+        [] => name(Holder::Store),
+        [id] => format!("node {id}"),
+        [others @ .., last] => format!("nodes {} and {last}", others.join(", ")),
+    }
 }
 
 #[cfg(test)]

@@ -1,6 +1,5 @@
 //! Telling whether two records are of one history, after a snapshot, a rewind or a copy.
 
-use tidemark_dpr::NodeId;
 use tidemark_proto::{Answer, Join, Kept, Verdict};
 
 use crate::record::Record;
@@ -18,16 +17,10 @@ pub(super) fn check_rewinds(found: &Record, newer: &Record) -> Result<(), String
 }
 
 /// Whether a node's record that seems older than `draft` is not from its past.
-pub(super) fn has_parted(node: NodeId, kept: &Kept, draft: &Record) -> bool {
-    let is_older = draft.marking.edition().refutes(&kept.edition);
-    is_older
-        && Record::decode_kept(kept).is_ok_and(|theirs| {
-            theirs.has_parted_from(&draft.lineage, &draft.view.eras)
-                || draft
-                    .given_up
-                    .as_ref()
-                    .is_some_and(|it| it.lacks_from(draft.rewound, node, &theirs))
-        })
+pub(super) fn has_parted(kept: &Kept, draft: &Record) -> bool {
+    draft.marking.edition().refutes(&kept.edition)
+        && Record::decode_kept(kept)
+            .is_ok_and(|theirs| theirs.has_parted_from(&draft.lineage, &draft.view.eras))
 }
 
 /// Whether `draft` has been rewound, and has made progress since, with no trace of it in this record.
@@ -40,7 +33,7 @@ pub(super) fn has_missed_a_rewind(kept: &Kept, draft: &Record) -> bool {
         })
 }
 
-pub(super) fn has_outlived(kept: &Kept, rewound: Rewound) -> bool {
+pub(super) fn has_outlived(kept: &Kept, rewound: &Rewound) -> bool {
     Record::decode_kept(kept).is_ok_and(|record| rewound.is_outlived_by(&record))
 }
 

@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
-    Answer, DiskState, Dispute, Edition, Join, Kept, Link, Links, Point, Revision, Term, Verdict,
-    WorkerId,
+    Answer, DiskState, Dispute, DisputeNote, Edition, Join, Kept, Link, Links, Point, Revision,
+    Term, Verdict, WorkerId,
 };
 
 use self::choice::Plan;
@@ -36,7 +36,6 @@ pub(super) use self::setbacks::Setbacks;
 use self::upgrade::Origins;
 use super::leader::Vigil;
 use super::record::Record;
-use super::rewind::GivenUp;
 use super::sealing::Lenders;
 use super::witnesses::Witnesses;
 use super::{CoordinatorConfig, StoreReply, StoreRequest, wrong_disk};
@@ -111,8 +110,6 @@ pub(super) struct Standby {
     rivals: Rivals,
     /// The newest record of each cluster that a witness has given.
     records: BTreeMap<ClusterId, Kept>,
-    /// Each witness's record, if the store has just been rewound.
-    given_up: BTreeMap<NodeId, Kept>,
     /// The nodes whose records are older than the draft, and yet of a history that it lacks.
     parted: BTreeSet<NodeId>,
     /// The record that the first of those put in doubt. A search has no draft to judge the next by.
@@ -162,7 +159,6 @@ impl Standby {
             notice_at: now,
             rivals: Rivals::default(),
             records: BTreeMap::new(),
-            given_up: BTreeMap::new(),
             parted: BTreeSet::new(),
             doubted: None,
             unrewound: BTreeSet::new(),
@@ -203,7 +199,7 @@ impl Standby {
 
     /// For one whose store is only [in memory](super::fallback).
     pub fn do_without_store(&mut self) {
-        self.judge.notes.is_without_store = true;
+        self.judge.is_without_store = true;
     }
 
     pub fn next_deadline(&self) -> Time {
@@ -256,6 +252,11 @@ impl Standby {
         } else if !std::mem::replace(&mut claim.is_stale, true) {
             self.ask_at = now;
         }
+    }
+
+    /// Takes the note that made it step down, since its claim might not ask that node.
+    pub fn note_dispute(&mut self, note: &DisputeNote) {
+        self.judge.notes.add(note);
     }
 
     /// What an operator who is told `excuse` would give up, if that offers the choice.
@@ -366,7 +367,7 @@ impl Standby {
         self.rivals.promised = self.rivals.promised.max(verdict.promised);
         let mut is_news = self.origins.note(join, &verdict.answer);
         let Answer::Report { held, record, dispute, .. } = verdict.answer else { return };
-        is_news |= self.judge.notes.handle_report((node, link), held, dispute.map(|it| *it));
+        is_news |= self.judge.notes.handle_report(link, held, dispute.as_deref());
         if let Some(held) = held {
             self.rivals.settled = self.rivals.settled.max(held.term);
             self.reported.insert(node, held);
@@ -378,21 +379,17 @@ impl Standby {
             let (edition, cluster) = (record.edition, record.edition.mark.cluster);
             is_news |= is_founding || own.is_none_or(|own| edition.refutes(&own));
             let judged = draft.map(|draft| &draft.record).or(self.doubted.as_ref());
-            if judged.is_some_and(|judged| has_parted(node, &record, judged)) {
+            if judged.is_some_and(|judged| has_parted(&record, judged)) {
                 is_news |= self.parted.insert(node);
             }
             if draft.is_some_and(|draft| has_missed_a_rewind(&record, &draft.record)) {
                 is_news |= self.unrewound.insert(node);
             }
-            if draft.and_then(|it| it.record.rewound).is_some_and(|it| has_outlived(&record, it)) {
-                is_news |= self.outliver.replace(node).is_none();
-            }
-            if let Some(Draft { record: own, .. }) = draft
-                && own.is_just_rewound()
-                && own.view.cluster == cluster
-                && own.marking.witnesses.contains(&node)
+            if draft
+                .and_then(|it| it.record.rewound.as_ref())
+                .is_some_and(|it| has_outlived(&record, it))
             {
-                self.given_up.insert(node, (*record).clone());
+                is_news |= self.outliver.replace(node).is_none();
             }
             if self.records.get(&cluster).is_none_or(|known| edition.refutes(&known.edition)) {
                 self.records.insert(cluster, *record);
@@ -429,10 +426,6 @@ impl Standby {
             (self.claim, self.step, self.ask_at) = (None, Step::Read, now);
         } else if claim.has_term() {
             self.step = Step::Claim;
-            let record = &mut claim.draft.as_mut()?.record;
-            if record.is_just_rewound() {
-                record.given_up = GivenUp::of(&self.given_up);
-            }
             return Some(StoreRequest::Swap(claim.seal()));
         } else if now >= rivals.until.max(self.defers_until) {
             let number = rivals.promised.max(stored).number + 1;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
 
+pub use tidemark_coordinator::advise_doing_without;
 use tidemark_coordinator::{CoordinatorStore, Rewind, Site, StoreReply, StoreRequest};
 use tidemark_dpr::{Incarnation, NodeId, ShardId, WallTime, WorldLine};
 use tidemark_log::{LoadError, Volume};
@@ -52,6 +53,13 @@ pub enum RewindError {
          in its place, or restore a backup to a new cluster. {0}"
     )]
     OutOfReach(String),
+    /// Rewinding without these shards, of so many, would get past it.
+    #[error("{}", RewindError::OutOfReach(.why.clone()))]
+    ShardsOutOfReach { why: String, shards: Vec<ShardId>, count: usize },
+    #[error(
+        "`--without` must name only shards of this cluster, which has 0 to {0}, and not all of them"
+    )]
+    Without(usize),
 }
 
 /// A rewind that has been found possible, as far as this machine can tell.
@@ -64,7 +72,7 @@ pub struct Plan {
     seen_at: WallTime,
     /// The shards whose logs could not be checked, since no disk here is known to be theirs.
     pub unchecked: Vec<ShardId>,
-    /// The shards whose only disk is empty, or whose only log is damaged. No store would bring them back.
+    /// The shards whose only disk is empty, and those that the operator has named.
     pub lost: Vec<ShardId>,
     nodes: Vec<NodeId>,
     rewind: Rewind,
@@ -73,8 +81,13 @@ pub struct Plan {
 
 impl Plan {
     /// Reads every log that it can find. It changes nothing that they or the store hold. The record
-    /// is the store's, unless it is to come `from` a directory with a node's files.
-    pub fn make(cluster: &Cluster, from: Option<&Path>) -> Result<Plan, RewindError> {
+    /// is the store's, unless it is to come `from` a directory with a node's files. The logs of the
+    /// shards that it may do `without` need not reach back to it.
+    pub fn make(
+        cluster: &Cluster,
+        from: Option<&Path>,
+        without: &[ShardId],
+    ) -> Result<Plan, RewindError> {
         if let Some((&node, _)) = cluster.machines.iter().find(|it| is_running(cluster, it)) {
             return Err(RewindError::Running(node));
         }
@@ -122,11 +135,12 @@ impl Plan {
         let marks: Vec<_> = marks.filter(|it| it.cluster == mark.cluster).collect();
         let seen = marks.iter().copied().max_by_key(Mark::age_order);
         let seen_at = marks.iter().map(|it| it.at).max().unwrap_or(mark.at);
+        for files in files() {
+            files.record().iter().for_each(|kept| rewind.note_record(kept));
+            files.note().iter().for_each(|note| rewind.note_dispute(note));
+        }
         let owners = candidates.values().filter_map(|nodes| owner_among(cluster, nodes));
         let disks: BTreeMap<_, _> = owners.map(|node| open(&node)).collect();
-        rewind.note_records(disks.iter().filter_map(|(&node, disk)| {
-            Some((node, MarkFile::new(disk.clone(), 0, Incarnation(0)).record()?))
-        }));
         let nodes: Vec<NodeId> = cluster.config.nodes.iter().map(|node| node.id).collect();
         let is_empty = |node: &NodeId| {
             let has_no_mark = |disk| MarkFile::new(disk, 0, Incarnation(0)).newest().is_none();
@@ -135,12 +149,15 @@ impl Plan {
         };
         let mut lost =
             lost_shards(&rewind, &nodes.iter().copied().filter(is_empty).collect::<Vec<_>>());
-        let is_newest =
-            !rewind.is_one_of_two_histories() && seen.is_some_and(|it| it.highest <= mark.highest);
-        // With every disk in place, the newest store needs no rewind for its sound shards to serve.
-        let may_lack_a_disk = nodes.iter().any(|node| !disks.contains_key(node) || is_empty(node));
-        let excuses_damage = rewind.has_one_copy() && is_newest && may_lack_a_disk;
-        let unchecked = check_logs(&rewind, &disks, &nodes, &mut lost, excuses_damage)?;
+        let count = rewind.shards().count();
+        lost.extend(without);
+        lost.sort();
+        lost.dedup();
+        if lost.len() >= count || lost.iter().any(|shard| shard.index() >= count) {
+            return Err(RewindError::Without(count - 1));
+        }
+        rewind.do_without(without);
+        let unchecked = check_logs(&rewind, &disks, &nodes, &lost)?;
         let kept = (mark, rewind.worldline());
         Ok(Plan { kept, seen, seen_at, unchecked, lost, nodes, rewind, store })
     }
@@ -291,41 +308,38 @@ fn lost_shards(rewind: &Rewind, empty: &[NodeId]) -> Vec<ShardId> {
 }
 
 /// Fails if some shard falls short here. Returns those of which this machine has nothing to say.
-/// If no disk has seen a later commit, no store would do better, and it may add such a shard to the `lost`.
 fn check_logs(
     rewind: &Rewind,
     disks: &BTreeMap<NodeId, Arc<dyn Volume>>,
     nodes: &[NodeId],
-    lost: &mut Vec<ShardId>,
-    excuses_damage: bool,
+    lost: &[ShardId],
 ) -> Result<Vec<ShardId>, RewindError> {
     let cluster = rewind.mark().cluster;
     let reader = |disk: &Arc<dyn Volume>| LogReader::new(disk.clone(), cluster);
     let readers: BTreeMap<_, _> = disks.iter().map(|(node, disk)| (node, reader(disk))).collect();
     let mut unchecked = Vec::new();
-    let shards: Vec<_> = rewind.shards().filter(|it| !lost.contains(&it.0)).collect();
-    for (shard, position, copies) in shards {
+    let (mut shortfall, mut short) = (None, lost.to_vec());
+    for (shard, position, copies) in rewind.shards().filter(|it| !lost.contains(&it.0)) {
         let (check, mut errors) = (LogCheck { cluster, shard, position }, Vec::new());
         let mut here = copies.iter().filter_map(|node| readers.get(node));
         if here.any(|reader| reader.check(check).map_err(|error| errors.push(error)).is_ok()) {
-            continue;
-        }
-        if excuses_damage && !errors.is_empty() && lost.len() + 1 < rewind.shards().count() {
-            lost.push(shard);
-            lost.sort();
             continue;
         }
         // A log that ends too soon may only have lagged. But all of a shard's logs are cut together.
         let is_cut = |error: &&LoadError| !matches!(error, LoadError::Behind { .. });
         if !copies.iter().any(|node| nodes.contains(node) && !disks.contains_key(node)) {
             let none = format!("shard {shard}: none of its nodes is in the config");
-            return Err(RewindError::OutOfReach(errors.last().map_or(none, LoadError::to_string)));
+            shortfall.get_or_insert(errors.last().map_or(none, LoadError::to_string));
+            short.push(shard);
         } else if let Some(error) = errors.iter().find(is_cut) {
             return Err(RewindError::OutOfReach(format!(
                 "{error}. To try only the copies on other machines, move that directory aside"
             )));
+        } else {
+            unchecked.push(shard);
         }
-        unchecked.push(shard);
     }
-    Ok(unchecked)
+    let Some(why) = shortfall else { return Ok(unchecked) };
+    short.sort();
+    Err(RewindError::ShardsOutOfReach { why, shards: short, count: rewind.shards().count() })
 }

@@ -15,7 +15,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, Incarnation, Version};
 use tidemark_log::Volume;
 use tidemark_proto::{
-    Announced, Answer, DiskState, Edition, Kept, Link, Mark, Run, Stamp, Term, Verdict,
+    Announced, Answer, DiskState, DisputeNote, Edition, Kept, Link, Mark, Run, Stamp, Term, Verdict,
 };
 
 use super::records::{Found, Records};
@@ -48,15 +48,16 @@ struct Memory {
     needs_count: bool,
     /// From the newest record that it has read or written.
     announced: Option<Announced>,
+    has_note: bool,
     /// That of the volume which was last read.
     identity: Option<u64>,
 }
 
 impl Memory {
     fn disk(&self, accepted: Option<Edition>) -> DiskState {
-        let Memory { entry, needs_count, announced, .. } = *self;
+        let Memory { entry, needs_count, announced, has_note, .. } = *self;
         let reached = entry.reached_with(accepted);
-        DiskState { stamp: entry.stamp, needs_count, reached, announced }
+        DiskState { stamp: entry.stamp, needs_count, reached, announced, has_note }
     }
 }
 
@@ -72,6 +73,7 @@ impl MarkFile {
             entry: Entry::default(),
             needs_count: true,
             announced: None,
+            has_note: false,
             identity: None,
         }));
         MarkFile { volume, index, memory, records: Arc::new(Mutex::new(Records::new(index))) }
@@ -88,10 +90,15 @@ impl MarkFile {
         Found::read(&*self.volume).ok()?.newest
     }
 
+    /// Its note of a dispute, if it has one that can be read.
+    pub fn note(&self) -> Option<DisputeNote> {
+        self.read_note(self.newest()).ok()?
+    }
+
     /// A file that cannot be read counts as none. Each answer reads it again.
     pub fn disk(&self) -> DiskState {
         let accepted = self.newest();
-        let _ = (self.read_stamps(), self.read_records());
+        let _ = (self.read_stamps(), self.read_records(), self.read_note(accepted));
         self.memory().disk(accepted)
     }
 
@@ -121,7 +128,8 @@ impl MarkFile {
                     Ok((slots.of_node().promised, Answer::Confirmed))
                 }
                 Job::NoteDispute(note) => {
-                    disputes::write(&*self.volume, self.index, &note)?;
+                    disputes::add(&*self.volume, self.index, accepted.map(|it| it.term), *note)?;
+                    self.memory().has_note = true;
                     Ok((slots.of_node().promised, Answer::Noted))
                 }
                 Job::Stamp { from, to, highest } => {
@@ -169,6 +177,12 @@ impl MarkFile {
         let records = Found::read(&*self.volume)?;
         self.memory().announced = records.newest.as_ref().and_then(Kept::announced);
         Ok(records)
+    }
+
+    fn read_note(&self, accepted: Option<Edition>) -> io::Result<Option<DisputeNote>> {
+        let note = disputes::read(&*self.volume, accepted.map(|it| it.term))?;
+        self.memory().has_note = note.is_some();
+        Ok(note)
     }
 
     fn stamp(&self, stamps: &Stamps, run: Run, to: Stamp, reached: Version) -> io::Result<Answer> {
@@ -250,7 +264,7 @@ impl MarkFile {
         let is_known = accepted.is_none_or(|it| it.term == term);
         let later_bare = records.later_bare(slots).filter(|_| is_known);
         let record = records.newest.filter(is_wanted).map(Box::new);
-        let dispute = disputes::read(&*self.volume)?;
+        let dispute = self.read_note(accepted)?.map(Box::new);
         Ok((promised, Answer::Report { held: accepted, record, later_bare, dispute }))
     }
 

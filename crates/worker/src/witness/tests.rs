@@ -5,6 +5,9 @@ use tidemark_log::{MemDisk, Volume};
 use tidemark_proto::{Links, Mark, Revision};
 
 use super::slots::{FILE, OLD_FILE};
+use tidemark_dpr::NodeId;
+use tidemark_proto::{Announced, EraId, Holder, Point};
+
 use super::*;
 
 const CLUSTER: ClusterId = ClusterId(u128::MAX);
@@ -326,20 +329,41 @@ fn a_running_worker_writes_back_a_stamp_that_is_lost_but_leaves_that_of_another_
     }
 }
 
+fn commit(era: u32, progress: u64) -> Announced {
+    Announced { point: Point { era: EraId(era), progress }, edition: edition(1, 1), lineage: 0 }
+}
+
+fn noted(disk: &MemDisk) -> Vec<(Holder, Announced)> {
+    let witness = Witness::start(disk, 3);
+    let has_note = witness.0.disk().has_note;
+    let report = witness.ask(Term::default(), Job::Report { known: None });
+    let Answer::Report { dispute, .. } = report.answer else { panic!("{report:?}") };
+    assert_eq!(has_note, dispute.is_some());
+    dispute.iter().flat_map(|it| it.commits()).collect()
+}
+
 #[test]
-fn every_worker_of_a_node_reports_the_last_note_of_a_dispute_that_any_of_them_was_given() {
-    let disk = &MemDisk::new();
-    for (worker, terms) in [(0, 9), (17, 1), (0, 3)] {
-        let terms = (0..terms).map(term).collect();
-        let note = Box::new(DisputeNote {
-            terms,
-            of_nodes: Vec::new(),
-            of_store: None,
-            shown: Vec::new(),
-        });
-        let job = Job::NoteDispute(note.clone());
-        assert_eq!(Witness::start(disk, worker).ask(Term::default(), job).answer, Answer::Noted);
-        let report = Witness::start(disk, 3).ask(Term::default(), Job::Report { known: None });
-        assert!(matches!(report.answer, Answer::Report { dispute, .. } if dispute == Some(note)));
+fn a_nodes_note_of_a_dispute_only_grows_whichever_worker_is_given_it() {
+    let (disk, node) = (&MemDisk::new(), Holder::Node(NodeId(2)));
+    for (worker, era, progress) in [(0, 1, 5), (17, 2, 3), (0, 1, 4), (1, 2, 6)] {
+        let mut note = Box::<DisputeNote>::default();
+        note.add([(node, commit(era, progress))]);
+        let verdict = Witness::start(disk, worker).ask(Term::default(), Job::NoteDispute(note));
+        assert_eq!(verdict.answer, Answer::Noted);
+    }
+    assert_eq!(noted(disk), [(node, commit(1, 5)), (node, commit(2, 6))]);
+}
+
+#[test]
+fn a_note_of_0_3_0_counts_unless_the_node_has_since_got_a_record_of_another_term() {
+    for (noted_term, commits) in [(1, 3), (7, 0)] {
+        let disk = &MemDisk::new();
+        let witness = Witness::start(disk, 0);
+        witness.ask(term(1), Job::Promise);
+        witness.accept(edition(1, 1));
+        let [lacked, shown] = [0, 1].map(|node| vec![(NodeId(node), commit(node.into(), 5))]);
+        let old: disputes::OldNote = ([term(noted_term)].into(), lacked, Some(commit(1, 6)), shown);
+        disk.overwrite("dispute", 0, &encode(&old)).unwrap();
+        assert_eq!(noted(disk).len(), commits);
     }
 }

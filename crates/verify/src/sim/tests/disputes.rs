@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidemark_coordinator::Contents;
 use tidemark_dpr::Incarnation;
+use tidemark_log::Volume;
 use tidemark_proto::{Kept, Risk, ShardStatus};
 use tidemark_worker::MarkFile;
 
@@ -49,6 +50,12 @@ fn end_on(world: &mut World, newest: Vec<Snapshot>) {
         world.env.machines[host].disk.restore(disk);
     }
     (0..world.env.nodes).for_each(|host| world.boot(host));
+    // If the other history has shown a commit, putting the disks back does not give it up.
+    world.env.accepting = Some(Risk::LostCommits);
+    assert!(does_with(None, world, 8000, CLAIMS));
+    // The only note may be that of a node which the claim did not ask.
+    play(world, 4000);
+    world.env.accepting = None;
     end(world);
 }
 
@@ -305,5 +312,79 @@ fn etcds_later_commits_stop_the_cluster_even_when_it_is_down_again() {
         world.env.accepting = None;
         end_on(world, newest);
         false
+    });
+}
+
+/// Starts the first `nodes` afresh beside that store, and gives whether one of them claims it.
+fn claims_with(bug: Bug, world: &mut World, store: Contents, nodes: usize) -> bool {
+    power_off_all(world);
+    play(world, 100);
+    world.env.store.put(world.env.now, store);
+    (0..nodes).for_each(|host| world.boot(host));
+    does_with(bug, world, 8000, CLAIMS)
+}
+
+#[test]
+fn a_dispute_outlasts_both_the_disk_and_the_store_of_one_side() {
+    needs_the_rule("a disk that is replaced gives its commits up", |bug| {
+        let (mut world, newest) = led_from_snapshots(3, 3, 1);
+        let world = &mut world;
+        let (_, store) = snapshot(world, 0);
+        assert!(!claims_with(None, world, store, 3));
+        power_off_all(world);
+        play(world, 100);
+        let (own_disk, _) = snapshot(world, 2);
+        world.env.machines[2].disk.wipe();
+        if claims_with(bug, world, Contents::default(), 3) {
+            return true;
+        }
+        power_off_all(world);
+        play(world, 100);
+        world.env.machines[2].disk.restore(own_disk);
+        world.env.store.put(world.env.now, newest[0].1.clone());
+        end_on(world, newest);
+        false
+    });
+}
+
+#[test]
+fn commits_that_only_the_store_showed_outlast_it() {
+    needs_the_rule("a store that is replaced gives its commits up", |bug| {
+        let (mut world, newest) = led_from_snapshots(3, 3, 1);
+        let world = &mut world;
+        assert!(!claims_with(None, world, newest[0].1.clone(), 2));
+        if claims_with(bug, world, Contents::default(), 2) {
+            return true;
+        }
+        world.env.network.cuts.clear();
+        world.env.accepting = Some(Risk::LostCommits);
+        assert!(does_with(None, world, 5000, CLAIMS));
+        false
+    });
+}
+
+#[test]
+fn a_note_stops_a_leader_whose_own_witnesses_have_lost_theirs() {
+    needs_the_rule("a leader reads no notes", |bug| {
+        let world = &mut led_from_snapshots(3, 1, 1).0;
+        power_off_all(world);
+        play(world, 100);
+        let before = snapshots(world);
+        assert!(!claims_with(None, world, before[0].1.clone(), 3));
+        power_off_all(world);
+        play(world, 100);
+        // Node 2 is left with only its note.
+        let disk = &world.env.machines[2].disk;
+        for (name, _) in disk.dir("").list().unwrap() {
+            if name.starts_with("record.") || name == "marks" {
+                disk.dir("").remove(&name).unwrap();
+            }
+        }
+        let store = before[0].1.clone();
+        before.into_iter().enumerate().take(2).for_each(|(host, it)| put_back(world, host, it));
+        assert!(claims_with(None, world, store, 2));
+        play(world, 3000);
+        world.boot(2);
+        !does_with(bug, world, 3000, DISPUTE)
     });
 }
