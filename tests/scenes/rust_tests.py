@@ -26,7 +26,11 @@ PLACES = {
     "cli/threads ": (Phase.ALONE, ALL_CORES, 0),
     "runtime/tidemark_runtime cores::": (Phase.ALONE, ALL_CORES, 0),
     "cli/chaos ": (Phase.FAULTS, 4, 20),
-    "cli/": (Phase.VALUES, 2, 10),
+    # The product's defaults follow the cores. With 8, each of two gateways has two threads. With 4, it polls and has two workers.
+    "cli/gateway ": (Phase.VALUES, 8, 10),
+    "cli/": (Phase.VALUES, 4, 10),
+    # Only from 12 do a client's drivers share their connections.
+    "client/": (Phase.VALUES, 12, 0),
     "": (Phase.VALUES, 2, 0),
 }
 # The panics that a stall can cause by itself: no answer in time, or a rollback. Any other stands, whatever the machine did.
@@ -36,11 +40,26 @@ LATE = re.compile(rf"gave up waiting for |there was a rollback|{UNWRAPPED}.*(?i:
 ECHO = re.compile(rf"the load has failed|a scoped thread panicked|{UNWRAPPED}Any ")
 
 
+def panics_in(output: str) -> list[str]:
+    return [it for it in re.findall(r"^thread .* panicked at .*\n(.*)", output, re.MULTILINE) if not ECHO.match(it)]
+
+
 def read_verdict(status: int, output: str) -> Verdict:
     if status == 0:
         return Verdict.HOLDS if "test result: ok. 1 passed" in output else Verdict.NO_SCENE
-    panics = [it for it in re.findall(r"^thread .* panicked at .*\n(.*)", output, re.MULTILINE) if not ECHO.match(it)]
+    panics = panics_in(output)
     return Verdict.LATE if panics and all(LATE.match(panic) for panic in panics) else Verdict.SHOWS_BUG
+
+
+def read_fault_test(status: int, output: str) -> Verdict:
+    """A test whose fault run fails panics with that run's output, which begins with its seed. It may also fail by itself."""
+    own, *run = re.split(r"^thread .* panicked at .*\n(?=seed \d+$)", output, maxsplit=1, flags=re.MULTILINE)
+    if not run:
+        verdict = read_verdict(status, own)
+        return Verdict.ON_TIME if verdict is Verdict.HOLDS else verdict
+    if not all(map(LATE.match, panics_in(own))):
+        return Verdict.SHOWS_BUG
+    return read_fault_run(status, run[0])
 
 
 def tests_in(program: str) -> list[str]:
@@ -65,7 +84,7 @@ def scenes() -> Iterator[Scene]:
                 command=[program, "--exact", test, "--nocapture"],
                 phase=phase,
                 cores=cores,
-                read_verdict=read_fault_run if phase is Phase.FAULTS else read_verdict,
+                read_verdict=read_fault_test if phase is Phase.FAULTS else read_verdict,
                 seconds=seconds,
                 directory=crate,
                 variables={"CARGO_MANIFEST_DIR": str(crate), "RUST_BACKTRACE": "0"},

@@ -32,12 +32,12 @@ FLOOD = "--seed 3 --flood 200000 --shards 128 --nodes 2 --workers 2"
 
 
 def read_fault_run(status: int, output: str) -> Verdict:
-    """Of `tidemark chaos`, or of a test that shows the output of the run that failed."""
     if status == 0:
         return Verdict.ON_TIME
     findings = re.findall(r"^(?:\d+ VIOLATIONS.*|VIOLATION: .*)", output, re.MULTILINE)
     if not findings:
-        return Verdict.NO_SCENE
+        # The checker and the clients panic at a history or a reply that cannot be.
+        return Verdict.SHOWS_BUG if " panicked at " in output else Verdict.NO_SCENE
     return Verdict.LATE if all(re.fullmatch(r"\d+ VIOLATIONS, all of timing", it) for it in findings) else Verdict.SHOWS_BUG
 
 
