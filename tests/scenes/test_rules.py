@@ -14,7 +14,7 @@ from bugs.rig.verdict import Verdict
 
 from . import cases, rust_tests, scripts
 from .probe import MAX_PAUSE_S, Probe, Reading
-from .scene import RACE_TRIES, Outcome, Phase, Scene
+from .scene import RACE_TRIES, ROOT, Outcome, Phase, Scene
 from .schedule import Record, run_all
 
 FIXED = Scene("A1_x", [], Phase.CLOCKS, 2, cases.read_verdict)
@@ -65,12 +65,36 @@ class Verdicts(unittest.TestCase):
         self.assertIs(scripts.read_fault_run(1, f"{late}VIOLATION: a worker panicked\n"), Verdict.SHOWS_BUG)
         self.assertIs(scripts.read_fault_run(1, "NoOrphan: a credit\n2 VIOLATIONS\n"), Verdict.SHOWS_BUG)
 
+    def test_a_panic_in_a_fault_run_or_its_test_is_never_void(self) -> None:
+        panic = "thread 'a' (7) panicked at a.rs:1:1:\n"
+        wrong, late_run = f"{panic}assertion `left == right` failed\n", f"{panic}seed 1\n1 VIOLATIONS, all of timing\n"
+        self.assertIs(scripts.read_fault_run(101, f"seed 1\n{wrong}"), Verdict.SHOWS_BUG)
+        for output in wrong, wrong + late_run, f"{panic}seed 1\n{wrong}", f"{panic}seed 1\n1 VIOLATIONS\n":
+            self.assertIs(rust_tests.read_fault_test(101, output), Verdict.SHOWS_BUG)
+        for output in late_run, f"{panic}there was a rollback\n":
+            self.assertIs(rust_tests.read_fault_test(101, output), Verdict.LATE)
+        self.assertIs(rust_tests.read_fault_test(0, "test result: ok. 1 passed"), Verdict.ON_TIME)
+        self.assertIs(rust_tests.read_fault_test(0, "test result: ok. 0 passed"), Verdict.NO_SCENE)
+
     def test_a_rust_test_is_late_only_if_it_got_no_answer(self) -> None:
         late, wrong = (f"thread 'a' panicked at a.rs:1:1:\n{why}\n" for why in ("gave up waiting for health", "assertion failed: kept"))
         self.assertIs(rust_tests.read_verdict(101, late), Verdict.LATE)
         for output in wrong, late + wrong, "":
             self.assertIs(rust_tests.read_verdict(101, output), Verdict.SHOWS_BUG)
         self.assertIs(rust_tests.read_verdict(0, "test result: ok. 0 passed"), Verdict.NO_SCENE)
+
+
+class Endings(unittest.TestCase):
+    def status_of(self, case: str) -> int:
+        script = f"import signal\nfrom bugs.rig.case import *\nfrom bugs.rig.client import Err, answered\n{case}"
+        variables = {"CASE_DIR": "", "CASE_TOOLS": "", "PYTHONPATH": f"{ROOT}/tests"}
+        return subprocess.run([sys.executable, "-B", "-c", script], env=os.environ | variables, capture_output=True, check=False).returncode
+
+    def test_a_case_that_is_stopped_in_its_clean_up_keeps_its_verdict(self) -> None:
+        self.assertEqual(self.status_of("AT_END.callback(signal.raise_signal, signal.SIGTERM)\nforbid(True, '')"), Verdict.WRONG)
+
+    def test_a_timeout_is_no_lost_race(self) -> None:
+        self.assertEqual(self.status_of("answered(Err('TRYAGAIN'))"), Verdict.LATE)
 
 
 class Slots(unittest.TestCase):

@@ -26,7 +26,8 @@ for name, setup in [("overflow", ("SET", bob, 2**63 - 1)), ("a hash", ("HSET", b
     is_credited, left = isinstance(reply, list) and not isinstance(reply[1], Err), int(client("GET", ann))
     say(f"{name}: the chain gave {reply}, and the payer has {left}")
     if left != (70 if is_credited else 100):
-        answered(reply)
+        if not broken and not str(reply).startswith("TRYAGAIN"):  # That one promises that nothing ran.
+            answered(reply)
         broken.append(name)
 
 worker = next(it["pid"] for it in cluster.status()["processes"] if it["role"] == "worker" and 1 in it["shards"])

@@ -54,9 +54,9 @@ for thread in [in_background(partial(repeat, act)) for act in [trade] * 48 + [sp
     thread.join()
 counts, gold = Counter(outcomes), sum(int(Client(DURABLE)("GET", purse)) for purse in purses)
 say(counts)
-need(counts["whole"] and counts["spoilt"], "too little ran")
 timeouts = {"TRYAGAIN", "INDOUBT", "CLUSTERDOWN"}
 forbid(
     gold != 300 or counts.keys() - timeouts - {"whole", "spoilt", "INSUFFICIENT", "WRONGTYPE"}, f"{gold} gold of 300, after {dict(counts)}"
 )
+need(counts["whole"] and counts["spoilt"], "too little ran")
 finish_timed(counts.keys() & timeouts, f"{gold} gold of 300, after {dict(counts)}")

@@ -30,6 +30,6 @@ for step, short_by in [(("EXPIRE", log, 1000), 24)]:
     paid = 1000 - int(client("GET", gold))
     say(f"{step[0]}: the last reply was {str(replies[-1])[:90]}")
     if paid != 30 * whole:
-        answered(replies)
+        answered([reply for reply in replies if not str(reply).startswith("TRYAGAIN")])  # That one promises that nothing ran.
         broken.append(f"{paid} gold was taken for {whole} {step[0]}s")
 finish(bool(broken), "; ".join(broken) or "every chain was whole or absent")

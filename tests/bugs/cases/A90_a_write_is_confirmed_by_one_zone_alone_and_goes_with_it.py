@@ -30,7 +30,7 @@ def write(key):
 
 def missing():
     replies = Client(DURABLE, "127.0.0.10").many([("GET", key) for key in keys])
-    behind = [key for key, reply in zip(keys, replies) if not is_refused(reply) and int(reply) < confirmed[key]]
+    behind = [key for key, reply in zip(keys, replies) if not is_refused(reply) and int(reply or 0) < confirmed[key]]
     forbid(behind, f"these keys lack confirmed writes: {behind}")
     return [key for key, reply in zip(keys, replies) if is_refused(reply)]
 

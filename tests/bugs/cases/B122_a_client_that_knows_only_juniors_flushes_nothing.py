@@ -7,7 +7,7 @@ It reconnects without listing the slots, and gets no MOVED. The control leaves o
 """
 
 import redis
-from rig.case import CONTROL, finish, need, until
+from rig.case import CONTROL, finish, forbid, need, until
 from rig.client import CLUSTER_DURABLE, address, answered, settled
 from rig.cluster import settle, start_fleet
 
@@ -29,5 +29,6 @@ need(until(lambda: all(fleet.shards_on(node) for node in range(4)), 90), "the sh
 settle(fleet)
 need(all(client.get(f"k{number}") == b"%d" % number for number in range(KEYS)), "a key was not read")
 seen = client.dbsize(target_nodes="primaries"), len(client.keys(target_nodes="primaries")), len(set(client.scan_iter()))
+forbid(seen != (KEYS,) * 3, f"GET finds {KEYS} keys; DBSIZE, KEYS and SCAN find {seen}")
 flushed, left = client.flushall(), answered(settled(0, "DBSIZE"))
-finish(seen != (KEYS,) * 3 or left, f"GET finds {KEYS} keys; DBSIZE, KEYS and SCAN find {seen}; FLUSHALL gave {flushed}, and left {left}")
+finish(left, f"FLUSHALL gave {flushed}, and left {left}")

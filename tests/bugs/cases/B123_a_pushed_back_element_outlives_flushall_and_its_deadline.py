@@ -11,7 +11,7 @@ import os
 import signal
 import time
 
-from rig.case import CONTROL, finish, need
+from rig.case import CONTROL, finish, forbid, need
 from rig.client import DURABLE, Client, Command, answered
 from rig.cluster import start_up
 
@@ -41,11 +41,12 @@ def stall(pops: list[Command], other: Command) -> object:
 client("RPUSH", "flushed", 1, 2, 3)
 need(stall([("BLPOP", "flushed", 1)], ("FLUSHALL",)) == "OK", "the flush was not confirmed")
 left = answered(client("KEYS", "*"))
+forbid(left, f"after FLUSHALL there is {left}")
 client.many([("RPUSH", "timed", 1), ("EXPIRE", "timed", 100), ("RPUSH", "deleted", 1, 2), ("RPUSH", "ordered", 1, 2, 3, 4)])
 pops: list[Command] = [("BLPOP", key, 1) for key in ("timed", "deleted", "ordered", "ordered", "ordered")]
 need(stall(pops, ("DEL", "deleted")) == 1, "the removal was not confirmed")
 ttl, exists, order = answered(client.many([("TTL", "timed"), ("EXISTS", "deleted"), ("LRANGE", "ordered", 0, -1)]))
 finish(
-    left or ttl == -1 or exists or order != sorted(order),
-    f"after FLUSHALL there is {left}; a deleted list exists: {exists}; a list with a deadline has TTL {ttl}; 1 2 3 4 has become {order}",
+    ttl == -1 or exists or order != sorted(order),
+    f"a deleted list exists: {exists}; a list with a deadline has TTL {ttl}; 1 2 3 4 has become {order}",
 )

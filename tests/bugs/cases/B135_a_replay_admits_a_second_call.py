@@ -12,8 +12,8 @@ import signal
 import subprocess
 
 import tidemark.asyncio
-from rig.case import CONTROL, finish, need, until
-from rig.client import DURABLE, PORT, answered, ask
+from rig.case import CONTROL, finish, forbid, need, until
+from rig.client import DURABLE, PORT, answered, ask, is_other
 from rig.cluster import Cluster
 from rig.processes import spawn
 from rig.programs import javascript
@@ -82,5 +82,6 @@ def in_typescript() -> int:
 
 attempts = [asyncio.run(in_python()), in_typescript()]
 need(CONTROL or min(attempts) > 1, "a rollback took nothing")
-credits = {library: answered(ask("GET", library, port=DURABLE)) for library in ("asyncio", "typescript")}
-finish(any(credits.values()), f"both debits failed, and the credits are {credits}")
+credits = {library: ask("GET", library, port=DURABLE) for library in ("asyncio", "typescript")}
+forbid(any(is_other(it, None) for it in credits.values()), f"both debits failed, and the credits are {credits}")
+finish(any(answered(list(credits.values()))), f"both debits failed, and the credits are {credits}")

@@ -10,8 +10,8 @@ import os
 import signal
 import subprocess
 
-from rig.case import CONTROL, finish, need, until
-from rig.client import DURABLE, PORT, answered, ask
+from rig.case import CONTROL, finish, forbid, need, until
+from rig.client import DURABLE, PORT, answered, ask, is_other
 from rig.cluster import Cluster, start
 from rig.processes import spawn
 from rig.programs import cpp, csharp
@@ -95,5 +95,6 @@ def attempts_of(*command: str) -> int:
 
 attempts = [attempts_of(CPP), attempts_of("mono", CSHARP)]
 need(CONTROL or min(attempts) > 1, "a rollback took nothing")
-credits = {library: answered(ask("GET", library, port=DURABLE)) for library in ("C++", "C#")}
-finish(any(credits.values()), f"both debits failed, and the credits are {credits}")
+credits = {library: ask("GET", library, port=DURABLE) for library in ("C++", "C#")}
+forbid(any(is_other(it, None) for it in credits.values()), f"both debits failed, and the credits are {credits}")
+finish(any(answered(list(credits.values()))), f"both debits failed, and the credits are {credits}")

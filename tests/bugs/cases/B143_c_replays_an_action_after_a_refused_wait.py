@@ -10,8 +10,8 @@ import os
 import signal
 import subprocess
 
-from rig.case import CONTROL, finish, need, until
-from rig.client import DURABLE, PORT, answered, ask
+from rig.case import CONTROL, finish, forbid, need, until
+from rig.client import DURABLE, PORT, answered, ask, is_other
 from rig.cluster import Cluster, start
 from rig.processes import spawn
 from rig.programs import cpp
@@ -79,7 +79,9 @@ def credit_behind(call: str) -> object:
             commit()
         print(file=program.stdin, flush=True)
     need(int(program.stdout.readline()) > 1, "a rollback took nothing")
-    return answered(ask("GET", call, port=DURABLE))
+    credit = ask("GET", call, port=DURABLE)
+    forbid(is_other(credit, None), f"the debit failed, and the credit behind {call} is {credit}")
+    return answered(credit)
 
 
 calls = ("execute", "chain", "transaction") if CONTROL else ("wait_committed", "set_timeout", "issued")

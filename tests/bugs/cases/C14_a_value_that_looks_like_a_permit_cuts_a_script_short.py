@@ -9,7 +9,7 @@ the script fails, and a script that fails keeps what it had done.
 --control changes one letter of the note.
 """
 
-from rig.case import CONTROL, finish
+from rig.case import CONTROL, finish, forbid
 from rig.client import DURABLE, answered
 from rig.users import login, start_guarded
 
@@ -26,8 +26,7 @@ start_guarded()
 game = login(port=DURABLE)
 game("MSET", "{g}ann", 100, "{g}bob", 0)
 reply = game("EVAL", GIFT, 3, "{g}ann", "{g}bob", "{g}note", 100, note)
-gold, echo = sum(map(int, game("MGET", "{g}ann", "{g}bob"))), answered(game("EVAL", "return ARGV[1]", 1, "k", note))
-finish(
-    gold != 100 or echo != note,
-    f"the gift gave {str(reply)[:60]!r}, 100 gold is now {gold}, and `return ARGV[1]` gave {'the note' if echo == note else echo}",
-)
+gold = sum(map(int, game("MGET", "{g}ann", "{g}bob")))
+forbid(gold != 100, f"the gift gave {str(reply)[:60]!r}, and 100 gold is now {gold}")
+echo = answered(game("EVAL", "return ARGV[1]", 1, "k", note))
+finish(echo != note, f"the gift gave {str(reply)[:60]!r}, and `return ARGV[1]` gave {'the note' if echo == note else echo}")

@@ -6,8 +6,8 @@ The cluster waits for the deleted ones.
 In the control the new nodes are in the config before the rewind.
 """
 
-from rig.case import CONTROL, finish_timed, need
-from rig.client import address, settled
+from rig.case import CONTROL, finish_timed, forbid, need
+from rig.client import address, is_other, settled
 from rig.cluster import Fleet, settle
 
 fleet = Fleet("fleet", 3, {"lease_ms": 2000}, shards=6).start()
@@ -22,5 +22,6 @@ need(fleet.run("rewind", "--yes", "--from", fleet.data_dir(2))[0] == 0, "the rew
 fleet.nodes |= replacements
 fleet.start()
 value = settled(2, "GET", "key", seconds=30)
+forbid(is_other(value, b"saved"), f"after the rewind the key reads as {value}")
 need(value == b"saved" or "node 0 has not answered" in str(fleet.complaints()), "it waits for something else")
 finish_timed(value != b"saved", f"after the rewind the key reads as {value}, and status says {fleet.complaints()[:1]}")

@@ -10,7 +10,7 @@ With --control it moves to another address.
 
 import time
 
-from rig.case import CONTROL, finish_timed, need
+from rig.case import CONTROL, finish_timed, forbid, need
 from rig.client import address, monitor
 from rig.cluster import Fleet, settle
 from rig.servers import Etcd
@@ -25,6 +25,7 @@ other.stop()
 other.nodes[0]["address"] = address(21 if CONTROL else 0)
 need(other.start().healthy(60), "the other cluster did not move")
 foreign = sum(len(live.status()["shards"]) == 3 for _ in range(ASKED))
+forbid(foreign, f"of {ASKED} tries, status gave the other cluster's shards in {foreign}")
 
 del live.nodes[0]
 live.write_config()
@@ -33,7 +34,4 @@ failures = 0
 for _ in range(ASKED):
     time.sleep(0.3)
     failures += monitor(1, "/health")[0] == 503 and live.healthy(0)
-finish_timed(
-    foreign or failures > ASKED / 3,
-    f"of {ASKED} tries, status gave the other cluster's shards in {foreign}. With the config mended, /health wrongly failed in {failures}",
-)
+finish_timed(failures > ASKED / 3, f"with the config mended, /health wrongly failed in {failures} of {ASKED} tries")

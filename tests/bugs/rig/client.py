@@ -8,7 +8,7 @@ import urllib.request
 from collections.abc import Sequence
 from typing import Any
 
-from .case import forbid, no_scene
+from .case import finish_timed, forbid, no_scene
 
 PORT = 14000
 FAST, DURABLE, CLUSTER_FAST, CLUSTER_DURABLE = PORT + 4, PORT + 5, PORT + 6, PORT + 7
@@ -35,9 +35,9 @@ def is_unanswered(reply: object) -> bool:
 
 
 def answered(reply: Any) -> Any:
-    """For a reply, or a list of them, on which `finish` turns. With no answer there is no verdict."""
+    """For a reply, or a list of them, on which `finish` turns. No answer ends the case as late, so first `forbid` what is already known."""
     if missing := next(filter(is_unanswered, reply if isinstance(reply, list) else [reply]), None):
-        no_scene(f"a command that the verdict needs got {missing}")
+        finish_timed(True, f"a command that the verdict needs got {missing}")
     return reply
 
 
