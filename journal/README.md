@@ -319,6 +319,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 760 | [A chain takes only simple steps](760-simple-steps.md) |
 | 750 | [A figure is true, or it is left out](750-true-figures.md) |
 | 751 | [One verdict on health, and `/ready`](751-one-verdict-on-health.md) |
+| 721 | [Three wrong answers that are limits](721-three-wrong-answers-that-are-limits.md) |
 
 ## Bugs
 

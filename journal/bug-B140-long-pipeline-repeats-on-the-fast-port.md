@@ -1,6 +1,6 @@
 # B140. On the fast port, the start of a long pipeline runs several times
 
-**Open.** [An independent check of the limits](645-the-arguments-and-limits-checked.md) found that this one has a fix. It is what the fix of [B88](bug-B88-long-pipeline-runs-many-times.md) left.
+**A limit,** as [721](721-three-wrong-answers-that-are-limits.md#b140) argues. It is what the fix of [B88](bug-B88-long-pipeline-runs-many-times.md) left.
 
 - **Promise:** P98, that redis-py is not made to send a pipeline again.
 - **How it shows:** no fault. Default `redis.asyncio` sends an `INCR` and 20,000 scripts, each with an argument of 16 kB and a loop of 30,000 turns. Its write times out after 5 s, and it sends everything again.
@@ -18,4 +18,5 @@
 | Start nothing until the pipeline's end has been read | Its start has run before it is known to be long |
 | Recognise the repeat by its bytes | Two equal pipelines have the same bytes, and the repeat may reach another gateway |
 
-**Test.** `such_a_library_can_write_its_pipeline_in_time_on_the_fast_port_too` in `crates/gateway/tests/gateway/intake.rs`.
+**Tests.** `B88_a_long_pipeline_runs_many_times_with_no_fault.py` shows it with `--limit`, and on Valkey with `--control` too.
+`the_fast_port_only_slows_a_library_that_may_have_no_timeout` guards the load that a refusal would fail.

@@ -1,6 +1,7 @@
 # B149. A restart parts a transaction from its watch on a gateway's ports
 
-**Open.** An independent check found it on 06706720.
+**Fixed on the session port,** which refuses ioredis's writes on a connection that has not sent `SESSION BEGIN`. On the fast and durable ports it is **a limit,** as [721](721-three-wrong-answers-that-are-limits.md#b149) argues.
+An independent check found it on 06706720.
 
 - **Promise:** P78 ("through rollbacks, restarts and moves") and P243. clients/stock/README.md says that the gateway makes an unseen reconnection harmless, and that reconnection is welcome on the durable port.
 - **Trigger:** default ioredis sends `WATCH` and `GET`. A rival changes the key. The node is stopped and started, and the client sends `MULTI` … `EXEC`.
@@ -24,4 +25,4 @@ A fix may still be possible. It needs that knowledge across threads and gateways
 
 **The advice.** With `retryStrategy: () => null`, the transaction fails after a cut, on the session and durable ports. ioredis's `Cluster` got `EXECABORT` after its gateway and worker were killed.
 
-**Test.** `B149_a_restart_parts_a_transaction_from_its_watch_at_a_gateway.py` in `tests/bugs/cases`. `clients/stock/test_parted.py` guards the advice.
+**Tests.** `B149_a_restart_parts_a_transaction_from_its_watch_at_a_gateway.py` guards the session port. It shows the limit with `--limit`, and on Valkey with `--valkey`. `clients/stock/test_parted.py` guards the advice.
