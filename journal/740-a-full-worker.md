@@ -19,7 +19,7 @@ A write that is larger than a sixteenth of the limit can still be refused by a w
 A full worker puts no data at risk, and a restart is how its limit is raised. So the leader's own `healthy`, which drains and the simulator read, leaves it out, and the report for operators adds it.
 `up` and `node` wait for `healthy_but_for_memory`, which `status --json` also gives to scripts.
 
-**Tests that changed.** The three helpers that wait for health now accept `healthy_but_for_memory`, as the procedures do: `Status::wait_until_healthy`, `healthy` in `tests/bugs/rig/cluster.py`, and `wait_healthy` in `outside/cluster.py`.
+**Tests that changed.** The helpers that wait for health now accept `healthy_but_for_memory`, as the procedures do: `Status::wait_until_healthy`, `healthy` in `tests/bugs/rig/cluster.py`, and `wait_healthy` in `outside/cluster.py` and `outside/machines.py`.
 They wait for exactly what they did before.
 
 **Cost.** One comparison each time that a worker is weighed, and about 12 bytes in a report that carries states.

@@ -26,6 +26,11 @@ def sh(*command, **options):
     return subprocess.run([str(word) for word in command], check=True, **options)
 
 
+def is_healthy(status: dict[str, object]) -> bool:
+    """As the promises mean it: a worker at its memory limit does not count."""
+    return bool(status["healthy"] or status.get("healthy_but_for_memory"))
+
+
 def until(condition, seconds, what):
     """Returns the first true value of `condition`, or fails."""
     deadline = time.monotonic() + seconds
@@ -246,9 +251,8 @@ class Cluster:
         return json.loads(done.stdout) if done.stdout else {"healthy": False, "processes": [], "shards": []}
 
     def wait_healthy(self, seconds=30):
-        """As the promises mean it: a worker at its memory limit does not count."""
         try:
-            return until(lambda: ((status := self.status())["healthy"] or status.get("healthy_but_for_memory")) and status, seconds, "`healthy`")
+            return until(lambda: is_healthy(status := self.status()) and status, seconds, "`healthy`")
         except AssertionError as error:
             error.add_note(f"load average {os.getloadavg()[0]:.0f}, problems: {self.status().get('problems', [])[:5]}")
             raise

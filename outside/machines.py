@@ -18,7 +18,7 @@ import tomllib
 from contextlib import contextmanager
 
 from check import COMMITTED, LINEARIZABLE, NEEDLESS, PROGRESS, PROTOCOL, Checker
-from cluster import until
+from cluster import is_healthy, until
 from record import Load, read_lists, tags_of
 from resp import Connection, code, trusting
 
@@ -51,7 +51,7 @@ class Machines:
         return json.loads(done.stdout) if done.stdout else {"healthy": False, "worldline": 0, "shards": []}
 
     def wait_healthy(self, seconds=RECOVERY_S):
-        return until(lambda: (status := self.status())["healthy"] and status, seconds, "`healthy`")
+        return until(lambda: is_healthy(status := self.status()) and status, seconds, "`healthy`")
 
 
 @contextmanager

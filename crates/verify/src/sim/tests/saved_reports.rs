@@ -5,9 +5,33 @@ use tidemark_dpr::{ShardId, Version};
 use tidemark_worker::ReportFile;
 
 use super::bad_links::leader;
-use super::long_jobs::guards_against;
-use super::stops::{cut_off_the_store, stop_or_give_up, without_its_store};
+use super::stops::{cut_off_the_store, stop_or_give_up};
 use super::*;
+
+/// The story must hold. With the bug it must fail for some seed, since a node may happen to have nothing to lose.
+fn guards_against(bug: &'static str, story: impl Fn(u64) -> Result<(), String>) {
+    (0..3).for_each(|seed| story(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}")));
+    let is_caught = |seed| probe::observe(Some(bug), || story(seed)).0.is_err();
+    assert!(!cfg!(debug_assertions) || (0..10).any(is_caught), "every seed misses: {bug}");
+}
+
+/// Its players are quick and use every shard, so that each node has answered something that is not committed.
+fn busy_cluster(seed: u64, nodes: usize, copies: usize, coordinators: usize) -> World {
+    let mut world = cluster_with(seed, nodes, copies, coordinators, |shape| {
+        (shape.settings.shards, shape.roaming, shape.founders[1]) = (2 * nodes, 2 * nodes, 2);
+        (shape.may_fall_back, shape.max_think_us) = (false, 2000);
+        (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (500, 1000, 1000);
+    });
+    allow_rollbacks(&mut world);
+    world
+}
+
+fn without_its_store(seed: u64, nodes: usize, copies: usize) -> World {
+    let mut world = busy_cluster(seed, nodes, copies, 3);
+    cut_off_the_store(&mut world);
+    play(&mut world, 300);
+    world
+}
 
 /// Only the disks have anything afterwards.
 fn stop_all(world: &mut World, plan: &[(Host, u64)]) {
@@ -41,7 +65,7 @@ fn last_after(pause_ms: u64) -> [(Host, u64); 5] {
 fn a_stop_of_a_cluster_that_needs_its_store_loses_nothing_while_that_is_away() {
     for copies in [1, 2] {
         guards_against("overlook saved reports", |seed| {
-            let world = &mut without_its_store(seed, 3, copies, false);
+            let world = &mut without_its_store(seed, 3, copies);
             stop_all(world, &TOGETHER);
             start_and_lose_nothing(world, &TOGETHER)
         });
@@ -52,7 +76,7 @@ fn a_stop_of_a_cluster_that_needs_its_store_loses_nothing_while_that_is_away() {
 fn nor_does_a_stop_in_turn_after_which_the_last_node_comes_back_late() {
     for copies in [1, 2] {
         guards_against("save only a worker's own reports", |seed| {
-            let world = &mut without_its_store(seed, 5, copies, false);
+            let world = &mut without_its_store(seed, 5, copies);
             stop_all(world, &[(0, 0), (1, 0), (2, 0), (3, 6000), (4, 12_000)]);
             start_and_lose_nothing(world, &last_after(25_000))
         });
@@ -62,7 +86,7 @@ fn nor_does_a_stop_in_turn_after_which_the_last_node_comes_back_late() {
 #[test]
 fn nor_does_that_of_a_node_whose_other_copies_have_all_been_stopped() {
     guards_against("forget what was persisted", |seed| {
-        let world = &mut without_its_store(seed, 3, 2, false);
+        let world = &mut without_its_store(seed, 3, 2);
         // It makes its first reports once it has no other copy.
         world
             .processes()
@@ -95,7 +119,7 @@ fn a_worker_with_no_leader_stays_until_a_long_lease_is_over() {
 #[test]
 fn nor_does_another_start_and_stop_before_the_store_is_back() {
     for (seed, copies) in (0..3).flat_map(|seed| [(seed, 1), (seed, 2)]) {
-        let world = &mut without_its_store(seed, 3, copies, false);
+        let world = &mut without_its_store(seed, 3, copies);
         stop_all(world, &TOGETHER);
         (0..3).for_each(|host| world.boot(host));
         play(world, 2000);
@@ -109,10 +133,7 @@ fn nor_does_another_start_and_stop_before_the_store_is_back() {
 fn nor_does_a_stop_that_no_coordinator_sees_if_each_node_is_soon_back() {
     for copies in [1, 2] {
         guards_against("wait for no node's saved reports", |seed| {
-            let world = &mut cluster_with(seed, 5, copies, 1, |shape| {
-                (shape.settings.shards, shape.roaming) = (5, 5);
-            });
-            allow_rollbacks(world);
+            let world = &mut busy_cluster(seed, 5, copies, 1);
             let coordinator = world.processes().find(|it| it.role == Role::Coordinator);
             world.kill(coordinator.unwrap().me.pid, true, Duration::from_secs(3600));
             play(world, 200);

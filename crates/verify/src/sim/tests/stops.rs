@@ -401,12 +401,7 @@ fn with_one_copy_a_stop_does_without_the_store_only_if_there_are_three_witnesses
     });
 }
 
-pub(super) fn without_its_store(
-    seed: u64,
-    nodes: usize,
-    copies: usize,
-    may_fall_back: bool,
-) -> World {
+fn without_its_store(seed: u64, nodes: usize, copies: usize, may_fall_back: bool) -> World {
     let mut world = cluster_with(seed, nodes, copies, 3, |shape| {
         shape.may_fall_back = may_fall_back;
         (shape.settings.shards, shape.roaming) = (nodes + 2, nodes + 2);
