@@ -302,6 +302,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 671 | [What the last fixes cost](671-what-the-last-fixes-cost.md) |
 | 655 | [What a disk of 0.2.0 proves](655-evidence-on-the-disks-of-0-2-0.md) |
 | 612 | [A case measures the stall that excuses it](612-measuring-a-survivors-stall.md) |
+| 700 | [A chain is one command](700-a-chain-is-one-command.md) |
 | 770 | [Two kinds of verdict in the bugs' cases](770-two-kinds-of-verdict.md) |
 | 780 | [Is the new CI as strict as the old?](780-ci-checked.md) |
 | 635 | [Telling a damaged shard from an old one](635-damaged-or-old.md) |

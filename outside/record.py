@@ -9,6 +9,8 @@ import random
 import threading
 import time
 from collections import namedtuple
+from collections.abc import Sequence
+from typing import Any
 
 from resp import as_map, code, key_on
 
@@ -57,10 +59,14 @@ class Session(threading.Thread):
         return self.load.cluster.connect(node, self.random.choice([2, 3]), timeout)
 
 
+def whole(name: str, commands: Sequence[Sequence[Any]]) -> tuple[Any, ...]:
+    return (name, *(word for command in commands for word in (len(command), *command)))
+
+
 def frames(commands, prefix=()):
     if len(commands) == 1:
         return [(*prefix, *commands[0])]
-    return [("MULTI",), *commands, (*prefix, "EXEC")]
+    return [(*prefix, *whole("TRANSACTION", commands))] if prefix else [("MULTI",), *commands, ("EXEC",)]
 
 
 def worldline_of(rollback):

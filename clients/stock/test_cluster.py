@@ -160,11 +160,13 @@ class ClusterClients(unittest.TestCase):
                 pipeline.execute_command(*command, **options)
             return pipeline.execute(raise_on_error=False)
 
-        self.assertIn("INSUFFICIENT", str(send(chain, target_nodes=client.get_node_from_key("{c}"))[-1]))
+        self.assertIn("INSUFFICIENT", str(send([("CHAIN", 3, "DEBIT", "{b}", 500, 3, "INCRBY", "{a}", 500)])[-1]))
+        self.assertIn("CHAIN 3 DEBIT", str(send(chain, target_nodes=client.get_node_from_key("{c}"))[0]))
         for commands in (chain, transaction):
             self.assertRaises(redis.exceptions.RedisClusterException, send, commands)
         self.assertEqual(client.mget_nonatomic("{a}", "{b}"), [None, None])
         self.assertEqual(client.execute_command("SESSION", "DO", token, "CHAIN", 2, "INCR", "{a}", 2, "INCR", "{b}")[1], [1, 1])
+        self.assertEqual(client.execute_command("CHAIN", 2, "INCR", "{a}", 2, "INCR", "{b}"), [2, 2])
 
     def test_redis_py_publishes(self) -> None:
         client: Any = self.enterContext(redis.RedisCluster(HOST, self.cluster.port + CLUSTER_FAST))

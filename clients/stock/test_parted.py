@@ -6,11 +6,10 @@ import unittest
 from rig import DURABLE, HERE, HOST, Cluster, Proxy, connect, documented_settings, eventually
 from test_settings import LONG_LEASE
 
-CHAIN_IN_A_PIPELINE = """
+CHAIN = """
 import Redis from "ioredis";
 const client = new Redis(Number(process.argv[2]), process.argv[1]).on("error", () => {});
-const chain = client.pipeline().call("MULTI", "CHAIN").call("DEBIT", "gold:{b}", 30).incrby("gold:{a}", 30).call("EXEC");
-await chain.exec();
+await client.call("CHAIN", 3, "DEBIT", "gold:{b}", 30, 3, "INCRBY", "gold:{a}", 30).catch(() => {});
 await client.get("gold:{a}");
 client.disconnect();
 """
@@ -20,11 +19,11 @@ class PartedCommands(unittest.TestCase):
     def setUp(self) -> None:
         self.cluster = Cluster(self, *LONG_LEASE, "--op-timeout-ms", "50000")
 
-    def test_by_default_a_chain_in_a_pipeline_runs_whole_or_not_at_all(self) -> None:
+    def test_by_default_a_chain_that_is_sent_again_runs_whole_or_not_at_all(self) -> None:
         self.cluster.call("SET gold:{b} 100")
         proxy = Proxy(self, self.cluster.port + DURABLE)
-        proxy.cuts_after = b"+QUEUED"
-        command = ["node", "--input-type=module", "--eval", CHAIN_IN_A_PIPELINE, HOST, str(proxy.port)]
+        proxy.cuts_after = b"*2\r\n"
+        command = ["node", "--input-type=module", "--eval", CHAIN, HOST, str(proxy.port)]
         subprocess.run(command, cwd=HERE, check=True, timeout=120)
         self.assertIsNone(proxy.cuts_after)
         eventually("the gold to add up", lambda: sum(int(self.cluster.call(f"GET gold:{{{tag}}}") or 0) for tag in "ab") == 100)

@@ -16,8 +16,9 @@ const OPENING: i64 = 100;
 #[derive(Arbitrary, Debug)]
 struct Input<'a> {
     is_durable: bool,
-    /// With a token, and what to add to the first command's count of words.
-    in_one_request: Option<i8>,
+    has_token: bool,
+    /// What to add to the first command's count of words.
+    error_in_count: Option<i8>,
     debits: Vec<(u8, i8)>,
     steps: Vec<(u16, &'a [u8])>,
 }
@@ -48,29 +49,27 @@ fuzz_target!(|input: Input| {
         cluster.say(helper, format!("SET {purse} {OPENING}\r\n").as_bytes());
     }
     let id = cluster.connect_to(if input.is_durable { Port::Durable } else { Port::Fast });
-    let heard = if let Some(error) = input.in_one_request {
+    let mut words = vec![word(&"CHAIN")];
+    if input.has_token {
         let reply = cluster.say(helper, b"SESSION NEW\r\n");
         let token = reply.split(|&byte| byte == b'\n').nth(1).unwrap().trim_ascii();
-        let mut words = vec![word(&"SESSION"), word(&"DO"), token.to_vec(), word(&"CHAIN")];
-        for (at, command) in commands.into_iter().enumerate() {
-            words.push(word(&(command.len() as i64 + if at == 0 { error.into() } else { 0 })));
-            words.extend(command);
-        }
-        cluster.converse(id, &request(&words))
-    } else {
-        let queued: Vec<u8> = commands.iter().flat_map(|words| request(words)).collect();
-        assert_resp(&cluster.converse(id, &[b"MULTI CHAIN\r\n", &queued[..]].concat()));
-        cluster.converse(id, b"EXEC\r\n")
-    };
+        words.splice(..0, [word(&"SESSION"), word(&"DO"), token.to_vec()]);
+    }
+    for (at, command) in commands.into_iter().enumerate() {
+        let error = input.error_in_count.filter(|_| at == 0).unwrap_or(0);
+        words.push(word(&(command.len() as i64 + i64::from(error))));
+        words.extend(command);
+    }
+    let heard = cluster.converse(id, &request(&words));
     assert_resp(&heard);
     assert!(!heard.is_empty(), "the chain has no reply");
     cluster.assert_healthy();
-    if input.in_one_request.is_some_and(|error| error != 0) {
+    if input.error_in_count.is_some_and(|error| error != 0) {
         return;
     }
 
     // A token's own error comes after the next token.
-    let line = if input.in_one_request.is_some() && heard[0] == b'*' { 3 } else { 0 };
+    let line = if input.has_token && heard[0] == b'*' { 3 } else { 0 };
     let has_run = heard.split(|&byte| byte == b'\n').nth(line).unwrap()[0] == b'*';
     for (at, purse) in PURSES.iter().enumerate() {
         let own = input.debits.iter().filter(|debit| has_run && usize::from(debit.0) % 3 == at);

@@ -58,7 +58,10 @@ fn trespass(commands: &[(Wrapping, u16, &[u8])]) {
             Wrapping::None => request(&command),
             Wrapping::Script => request(&[&[b"eval", SCRIPT, b"1", b"a"], &command[..]].concat()),
             Wrapping::Transaction => [b"MULTI\r\n", &request(&command)[..], b"EXEC\r\n"].concat(),
-            Wrapping::Chain => [b"MULTI CHAIN\r\n", &request(&command)[..], b"EXEC\r\n"].concat(),
+            Wrapping::Chain => {
+                let count = command.len().to_string();
+                request(&[&[b"chain", count.as_bytes()], &command[..]].concat())
+            }
         };
         heard.extend(cluster.say(id, &bytes));
     }

@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from fleet import Fleet
-from record import SILENCE, TokenSession
+from record import SILENCE, TokenSession, whole
 from resp import Connection, Error, code, slot
 
 from .history import Call, Fate, History, Loss
@@ -133,8 +133,9 @@ class Client(threading.Thread):
 
     def perform(self, call: Call, key: str, *commands: Words, pinned: Connection | None = None) -> Any:
         """Runs one command, a chain, or else a transaction. Returns its result, or `None` if it had none."""
-        opening = ("MULTI", "CHAIN") if call.kind.endswith("chain") else ("MULTI",)
-        frames = commands if len(commands) == 1 and not pinned else (opening, *commands, ("EXEC",))
+        if len(commands) > 1 and call.kind.endswith("chain"):
+            commands = (whole("CHAIN", commands),)
+        frames = commands if len(commands) == 1 and not pinned else (("MULTI",), *commands, ("EXEC",))
         reply = self.router.exchange(key, frames, pinned)
         if code(reply) and self.router.port == "session":
             self.router.forget()
@@ -197,7 +198,7 @@ class TokenClient(Client):
     def perform(self, call: Call, key: str, *commands: Words, pinned: Connection | None = None) -> Any:
         is_chain, words = call.kind.endswith("chain"), commands[0]
         if len(commands) > 1:
-            words = ("CHAIN" if is_chain else "TRANSACTION", *(word for command in commands for word in (len(command), *command)))
+            words = whole("CHAIN" if is_chain else "TRANSACTION", commands)
         verb, reply = "DO", self.router.exchange(key, [("SESSION", "DO", self.token, *words)])
         # Now and then a good reply is taken for lost.
         is_doubted = isinstance(reply, list) and self.dice.random() < 0.03

@@ -59,8 +59,7 @@ def script(seed: int, key: str) -> Step:
 
 
 def chain(seed: int, key: str) -> Step:
-    commands = [("MULTI", "CHAIN"), ("DEBIT", key, 0), ("INCRBY", f"{{other{key}", 1), ("EXEC",)]
-    return call(seed, key, b"".join(rig.encode(*it) for it in commands), b"*2")
+    return call(seed, key, rig.encode("CHAIN", 3, "DEBIT", key, 0, 3, "INCRBY", f"{{other{key}", 1), b"*2")
 
 
 def hand_over(seed: int, key: str, wait: tuple[object, ...], give: tuple[object, ...]) -> Step:

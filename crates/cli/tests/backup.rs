@@ -601,11 +601,12 @@ fn a_restore_may_pass_the_memory_limit_a_little_but_not_by_far() {
 fn trade_in_chains(client: &mut Client, trader: usize, round: usize) -> RedisResult<()> {
     let (buyer, seller) = ((trader * 7 + round) % ACCOUNTS, (trader + round * 5) % ACCOUNTS);
     let mut pipe = redis::pipe();
-    pipe.cmd("MULTI").arg("CHAIN");
-    pipe.cmd("DEBIT").arg(format!("gold:{buyer}")).arg(1);
-    pipe.cmd("DEBIT").arg(format!("items:{seller}")).arg(1 + round % 3);
-    pipe.incr(format!("gold:{seller}"), 1).incr(format!("items:{buyer}"), 1 + round % 3);
-    pipe.incr(format!("bought:{buyer}"), 1).incr(format!("sold:{seller}"), 1).cmd("EXEC");
+    pipe.cmd("CHAIN").arg((3, "DEBIT", format!("gold:{buyer}"), 1));
+    pipe.arg((3, "DEBIT", format!("items:{seller}"), 1 + round % 3));
+    pipe.arg((3, "INCRBY", format!("gold:{seller}"), 1));
+    pipe.arg((3, "INCRBY", format!("items:{buyer}"), 1 + round % 3));
+    pipe.arg((3, "INCRBY", format!("bought:{buyer}"), 1));
+    pipe.arg((3, "INCRBY", format!("sold:{seller}"), 1));
     let is_refusal = |error: &redis::RedisError| error.to_string().contains("INSUFFICIENT");
     pipe.exec(&mut client.0).or_else(|error| if is_refusal(&error) { Ok(()) } else { Err(error) })
 }

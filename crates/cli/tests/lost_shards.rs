@@ -31,10 +31,8 @@ fn counters(cluster: &Cluster) -> Vec<Option<u64>> {
 
 /// Adds one to every counter, by a chain whose home is shard 0.
 fn count_by_chain(cluster: &Cluster) {
-    let mut client = durable(cluster);
-    client.call::<()>("MULTI CHAIN").unwrap();
-    (0..SHARDS).for_each(|it| client.call(&format!("INCR {}", key_on(it, SHARDS))).unwrap());
-    client.call::<()>("EXEC").unwrap();
+    let steps: String = (0..SHARDS).map(|it| format!(" 2 INCR {}", key_on(it, SHARDS))).collect();
+    durable(cluster).call::<()>(&format!("CHAIN{steps}")).unwrap();
 }
 
 /// The counters are 1 in the backup `old`, and 2 when shard 0 loses its files.

@@ -192,7 +192,7 @@ pub enum Route {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 #[error(
-    "CROSSSLOT Keys in request don't hash to the same slot. Give them one {{tag}}, use MULTI CHAIN, \
+    "CROSSSLOT Keys in request don't hash to the same slot. Give them one {{tag}}, use CHAIN, \
      or SELECT a database from 1 to 15, where any keys can be used together"
 )]
 pub struct CrossSlot;

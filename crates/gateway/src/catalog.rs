@@ -19,6 +19,7 @@ pub const REDIS_VERSION: &str = "7.0.0";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verb {
     Session,
+    Chain,
     Multi,
     Exec,
     Discard,
@@ -58,6 +59,7 @@ impl Verb {
     pub fn named(name: &[u8]) -> Option<Verb> {
         Some(match Keyword::of(name).bytes() {
             b"SESSION" => Verb::Session,
+            b"CHAIN" => Verb::Chain,
             b"MULTI" => Verb::Multi,
             b"EXEC" => Verb::Exec,
             b"DISCARD" => Verb::Discard,
@@ -98,12 +100,12 @@ impl Verb {
 
     /// Whether it still ends in a shard, as a command with no verb does.
     pub fn is_data(self) -> bool {
-        matches!(self, Verb::Blocking | Verb::Publish)
+        matches!(self, Verb::Blocking | Verb::Publish | Verb::Chain)
     }
 
     /// Whether a shard runs it inside a transaction.
     pub fn is_queued(self) -> bool {
-        self.is_data() || matches!(self, Verb::Ping | Verb::Echo | Verb::Time)
+        matches!(self, Verb::Blocking | Verb::Publish | Verb::Ping | Verb::Echo | Verb::Time)
     }
 
     pub fn admits_strangers(self) -> bool {
@@ -117,7 +119,8 @@ impl Verb {
 /// Name, arity and summary, as `COMMAND` gives them.
 const OWN: &[(&str, i32, &str)] = &[
     ("session", -2, "Runs a command in a session, or asks what the session has committed"),
-    ("multi", -1, "Starts a transaction on one slot, or with CHAIN a chain on any slots"),
+    ("chain", -4, "Runs writes on any slots, all or none. Each follows its count of words"),
+    ("multi", -1, "Starts a transaction on one slot"),
     ("exec", 1, "Runs the transaction as one operation"),
     ("discard", 1, "Drops the transaction"),
     ("watch", -2, "Makes the next transaction fail if one of these keys changes first"),
@@ -200,11 +203,14 @@ impl Entry {
             "ssubscribe" | "sunsubscribe" | "spublish" | "publish" => &["pubsub", "fast"],
             "subscribe" | "unsubscribe" | "psubscribe" | "punsubscribe" => &["pubsub", "fast"],
             "session" => &["fast", "movablekeys"],
+            "chain" => &["write", "denyoom"],
             _ => self.spec.map_or(&["fast"][..], Spec::flags),
         };
         let (first, last, step) = match self.name {
             "watch" | "ssubscribe" | "sunsubscribe" => (1, -1, 1),
             "spublish" => (1, 1, 1),
+            // Only its first step's key, or a client would refuse it for its slots.
+            "chain" => (3, 3, 1),
             // The two words of `MULTI CHAIN` stand for the keys of `is_bracket`. A client then need not
             // ask for those, which it could not do just as its worker died.
             "multi" => (0, 1, 1),
@@ -313,7 +319,8 @@ fn write_keys(reply: &mut Writer, args: &[&[u8]]) -> Result<(), Refusal> {
 }
 
 /// `MULTI CHAIN`, or a token's `EXEC`. A cluster client does not know that these enclose other commands, and
-/// would send each of those to its own worker, to run alone. Keys in two slots make it refuse to route them.
+/// would send each of those to its own worker, where it would run although the bracket is refused.
+/// Keys in two slots make the client refuse to route them.
 fn is_bracket(args: &[&[u8]]) -> bool {
     match args {
         [name, _] => Verb::named(name) == Some(Verb::Multi),

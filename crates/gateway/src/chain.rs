@@ -1,4 +1,7 @@
-//! `EXEC` of a chain that has no token. The cluster drives it, and the gateway only waits.
+//! A chain that has no token. The cluster drives it, and the gateway only waits.
+//!
+//! `CHAIN` is one command, so no client can scatter its steps or send some of them again. `MULTI CHAIN`
+//! needs `SESSION BEGIN`, by which a client says that it does neither.
 //!
 //! On the session port it is the next operation of the connection's session. On the other two it has
 //! a session of its own. Either way it runs alone on its connection.
@@ -35,7 +38,8 @@ pub fn split_whole<'a, 'w>(
         let count = parse_int(count).and_then(|it| usize::try_from(it).ok()).filter(|&it| it > 0);
         let Some((command, rest)) = count.and_then(|it| rest.split_at_checked(it)) else {
             return Some(Err(Refusal::other(
-                "a chain's commands each follow their count of words, as do a transaction's",
+                "a chain's commands each follow their count of words, as do a transaction's: \
+                 CHAIN 3 DEBIT ann 30 3 INCRBY bob 30",
             )));
         };
         words = rest;
@@ -57,6 +61,14 @@ pub fn read_whole(now: Time, database: Database, args: &[&[u8]]) -> Result<Trans
 }
 
 impl Conversation {
+    /// A command that must wait is offered again, so nothing of it is kept meanwhile.
+    pub fn start_chain(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
+        self.transaction = Some(Box::new(read_whole(turn.now.time, self.database, args)?));
+        let outcome = self.admit_transaction(turn).unwrap_or_else(|| self.exec_chain(turn));
+        self.transaction = None;
+        outcome
+    }
+
     pub fn exec_chain(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
         self.require_session_if(true)?;
         let held = match self.port {

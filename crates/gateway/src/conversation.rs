@@ -239,6 +239,7 @@ impl Conversation {
             None if is_script => self.start_script_command(turn, args),
             None => self.data_command(turn, args),
             Some(Verb::Blocking) => self.start_blocking(turn, args),
+            Some(Verb::Chain) => self.start_chain(turn, args),
             Some(Verb::Publish) => self.publish(turn, args),
             Some(Verb::Subscribe(kind)) if !rest.is_empty() => self.subscribe(turn, kind, rest),
             Some(Verb::Unsubscribe(kind)) => Ok(self.unsubscribe(turn, kind, rest)),

@@ -209,7 +209,7 @@ impl Shed {
 
 fn is_write(name: &[u8]) -> bool {
     let spec = SPECS.iter().find(|spec| name.eq_ignore_ascii_case(spec.name.as_bytes()));
-    spec.is_some_and(Spec::is_write)
+    spec.is_some_and(Spec::is_write) || is_chain_word(name)
 }
 
 /// The commands that have been shed and not yet refused. They come before all that is in the input.

@@ -45,6 +45,12 @@ impl Conversation {
                 let (seconds, micros) = (turn.now.wall.0 / 1000, turn.now.wall.0 % 1000 * 1000);
                 self.reply().array(2).bulk(seconds.to_string()).bulk(micros.to_string());
             }
+            (Verb::Multi, [kind]) if is_chain_word(kind) && self.may_resend => {
+                return Err(Refusal::other(
+                    "MULTI CHAIN needs SESSION BEGIN, since a client may part its steps; \
+                     send one command, as in CHAIN 3 DEBIT ann 30 3 INCRBY bob 30",
+                ));
+            }
             (Verb::Multi, kind @ ([] | [_])) if kind.iter().all(|word| is_chain_word(word)) => {
                 self.has_sent_multi_or_exec = true;
                 let is_unguarded = self.refused_setups.withdraw(Setup::Watch);

@@ -234,6 +234,13 @@ impl Conversation {
                 if matches!(Keyword::of(subcommand).bytes(), b"DO" | b"RETRY")
                     && Verb::named(exec) == Some(Verb::Exec) =>
             {
+                if self.may_resend {
+                    return Err(Refusal::other(
+                        "EXEC with a token needs SESSION BEGIN, since a client may part its commands; \
+                         send one command, as in SESSION DO token TRANSACTION 2 INCR a 2 GET a, \
+                         or SESSION DO token CHAIN",
+                    ));
+                }
                 self.session_command(turn, args)
             }
             _ => Err(Refusal::other("Command not allowed inside a transaction")),
@@ -338,8 +345,6 @@ impl Conversation {
             Some(chain) if chain.is_chain() => (chain.encode_chain(turn, database)?, None, true),
             _ => encode_token_call(self, turn, database, transaction.as_deref(), (verb, args))?,
         };
-        // What was queued on this connection could not be sent again on another.
-        let slot = slot.filter(|_| verb != Some(Verb::Exec));
         if let Some(outcome) = self.admit(turn, Applicant { slot, has_token: true }) {
             return outcome;
         }

@@ -12,7 +12,7 @@ import signal
 import time
 
 from rig.case import CONTROL, finish, say, until
-from rig.client import DURABLE, FAST, Client, Err, answered
+from rig.client import DURABLE, FAST, Client, Err, answered, chain_of
 from rig.cluster import Cluster, start
 from rig.slots import tags
 
@@ -34,7 +34,7 @@ worker = next(it["pid"] for it in cluster.status()["processes"] if it["role"] ==
 client.many([("SET", ann, 100), ("DEL", bob)])
 other = Client(FAST)
 other("PING")
-commands = [("MULTI", "CHAIN"), ("DEBIT", ann, 30), ("DEBIT", there + "swords", 1), ("INCRBY", bob, 30), ("EXEC",)]
+commands = [chain_of(("DEBIT", ann, 30), ("DEBIT", there + "swords", 1), ("INCRBY", bob, 30))]
 os.kill(worker, signal.SIGSTOP)
 client.send(*commands)
 until(lambda: other("GET", ann) == b"70", 0.3, 0.005)

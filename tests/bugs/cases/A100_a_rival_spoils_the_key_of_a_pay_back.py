@@ -11,7 +11,7 @@ import signal
 import time
 
 from rig.case import CONTROL, finish, need, say, until
-from rig.client import DURABLE, FAST, Client
+from rig.client import DURABLE, FAST, Client, chain_of
 from rig.cluster import Cluster, start
 from rig.processes import thread_states
 from rig.slots import tags
@@ -29,7 +29,7 @@ cluster = start(Cluster("a", "--shards", 3, "--workers", 3, *PATIENT))
 ann, bob, swords = (tag + name for tag, name in zip(tags(3), ("ann", "bob", "swords")))
 of_bob, of_swords = cluster.worker_of(1), cluster.worker_of(2)
 client, rival, other = Client(DURABLE), Client(FAST), Client(FAST)
-commands = [("MULTI", "CHAIN"), ("DEBIT", ann, 30), ("DEBIT", swords, 1), ("INCRBY", bob, 30), ("EXEC",)]
+commands = [chain_of(("DEBIT", ann, 30), ("DEBIT", swords, 1), ("INCRBY", bob, 30))]
 
 
 def stops_after_its_first_debit() -> bool:

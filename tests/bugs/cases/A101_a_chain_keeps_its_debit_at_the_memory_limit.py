@@ -7,7 +7,7 @@ In the control the worker is not filled.
 import time
 
 from rig.case import CONTROL, finish, need, say
-from rig.client import DURABLE, Client, Err
+from rig.client import DURABLE, Client, Err, chain_of
 from rig.cluster import Cluster, start
 from rig.slots import tags
 
@@ -28,8 +28,8 @@ def buy(name, step):
     for home in homes:
         client("SET", home + "gold", 100)
     for n, (buyer, home) in enumerate(zip(buyers, homes)):
-        buyer.send(("MULTI", "CHAIN"), ("DEBIT", home + "gold", 30), step(f"{there}item{n}"), ("EXEC",))
-    replies = [[buyer.read() for _ in range(4)][-1] for buyer in buyers]
+        buyer.send(chain_of(("DEBIT", home + "gold", 30), step(f"{there}item{n}")))
+    replies = [buyer.read() for buyer in buyers]
     time.sleep(1)
     paid, items = sum(client("GET", home + "gold") == b"70" for home in homes), client("EXISTS", *[f"{there}item{n}" for n in range(5)])
     say(f"{name}: {paid} buyers paid, and {items} have the item.", {str(it)[:50] for it in replies})

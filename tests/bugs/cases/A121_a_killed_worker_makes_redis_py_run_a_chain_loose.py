@@ -1,9 +1,9 @@
 """If a worker dies under redis-py's chain, the library runs its steps loose, so the credit commits without the debit.
 
-Promise: P73, a chain is whole or absent. P74: nothing runs after a failed condition. P8. docs/clients.md says to give a chain one
-`target_nodes`, and that "if that worker has gone, redis-py raises an error and sends nothing".
+Promise: P73, a chain is whole or absent. P74: nothing runs after a failed condition. P8. The old form is refused,
+and its steps must not run either.
 
-Trigger: a buyer with no gold sends a chain just as that page says, and one worker process is killed before it answers.
+Trigger: a buyer with no gold sends a chain in both forms to one `target_nodes`, and one worker process is killed before it answers.
 That worker is also the client's default node, which it asks for a command's keys.
 --control lets the worker go on.
 """
@@ -13,7 +13,7 @@ import threading
 
 import redis
 from rig.case import CONTROL, finish, need
-from rig.client import CLUSTER_DURABLE, address, settled
+from rig.client import CLUSTER_DURABLE, address, chain_of, settled
 from rig.cluster import start_fleet
 from rig.processes import signal_all
 from rig.slots import key_at, slots, workers
@@ -26,7 +26,8 @@ buyer, seller = key_at(ranges, workers(ranges)[node], "buyer:"), key_at(ranges, 
 for key in buyer, seller:
     client.set(key, 0)
 pipeline = client.pipeline()
-for command in ("MULTI", "CHAIN"), ("DEBIT", buyer, 30), ("INCRBY", seller, 30), ("EXEC",):
+steps = ("DEBIT", buyer, 30), ("INCRBY", seller, 30)
+for command in chain_of(*steps), ("MULTI", "CHAIN"), *steps, ("EXEC",):
     pipeline.execute_command(*command, target_nodes=client.get_node_from_key(buyer))
 worker = fleet.pids(node, "worker")
 signal_all(worker, signal.SIGSTOP)  # So that the chain is surely on its way when the worker dies.

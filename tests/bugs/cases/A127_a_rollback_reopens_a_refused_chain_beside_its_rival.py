@@ -13,7 +13,7 @@ import signal
 import time
 
 from rig.case import CONTROL, finish, need, no_scene, say
-from rig.client import DURABLE, FAST, Client
+from rig.client import DURABLE, FAST, Client, chain_of
 from rig.cluster import Cluster, start
 from rig.slots import tags
 
@@ -39,7 +39,7 @@ def resume(shard: int) -> None:
 
 def buy(client: Client, verb: str, *payers: int) -> None:
     debits = [("DEBIT", gold[payer], 60 // len(payers)) for payer in payers]
-    client.send(("MULTI", "CHAIN"), *debits, ("INCRBY", gold[SELLER], 60), (verb, offer, "sword"), ("EXEC",))
+    client.send(chain_of(*debits, ("INCRBY", gold[SELLER], 60), (verb, offer, "sword")))
     time.sleep(0.3)
 
 
@@ -65,7 +65,7 @@ resume(SELLER)
 for shard in OTHER, MARKET:
     os.kill(workers[shard], signal.SIGKILL)
 
-replies = [[client.read() for _ in range(count)][-1] for client, count in [(ann, 6), (bob, 5)]]
+replies = [ann.read(), bob.read()]
 say("Ann is told", replies[0])
 say("Bob is told", replies[1])
 need(cluster.healthy(), "the cluster did not recover")

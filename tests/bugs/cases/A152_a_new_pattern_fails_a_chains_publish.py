@@ -13,7 +13,7 @@ import signal
 import time
 
 from rig.case import CONTROL, finish, need, no_scene, until
-from rig.client import DURABLE, FAST, Client, Command, is_refused
+from rig.client import DURABLE, FAST, Client, Command, chain_of, is_refused
 from rig.cluster import Cluster, start
 from rig.slots import tags
 
@@ -28,9 +28,8 @@ Client(DURABLE).many([("SET", key, 1000) for key in gold])
 def fails_beside(step: Command, other: Command) -> object:
     """A rival sends its command while the chain is between its two debits. The seller's pause only lets the checks pass first."""
     before, ann, rival = watcher("GET", gold[ANN]), Client(DURABLE, timeout=90), Client(FAST, timeout=90)
-    ann.many([("MULTI", "CHAIN"), ("DEBIT", gold[ANN], 1), ("DEBIT", gold[BANK], 1), ("INCR", gold[SELLER]), step])
     os.kill(workers[SELLER], signal.SIGSTOP)
-    ann.send(("EXEC",))
+    ann.send(chain_of(("DEBIT", gold[ANN], 1), ("DEBIT", gold[BANK], 1), ("INCR", gold[SELLER]), step))
     time.sleep(0.5)
     os.kill(workers[BANK], signal.SIGSTOP)
     os.kill(workers[SELLER], signal.SIGCONT)

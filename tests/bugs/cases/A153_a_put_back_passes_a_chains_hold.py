@@ -14,7 +14,7 @@ import socket
 import time
 
 from rig.case import CONTROL, finish, need, no_scene, until
-from rig.client import DURABLE, FAST, Client, is_refused
+from rig.client import DURABLE, FAST, Client, chain_of, is_refused
 from rig.cluster import Cluster, start
 from rig.slots import tags
 
@@ -34,9 +34,8 @@ need(until(lambda: watcher("LLEN", first_name) == 1, 5, 0.02), "the job was not 
 need(watcher("RENAME", first_name, queue) == "OK", "the queue was not renamed")
 need(watcher("LPOP", queue) == b"second", "the queue was not emptied")
 
-ann.many([("MULTI", "CHAIN"), ("DEBIT", gold[ANN], 1), ("DEBIT", gold[BANK], 1), ("INCR", gold[SELLER]), ("INCR", queue)])
 os.kill(workers[SELLER], signal.SIGSTOP)  # So that the other checks pass first.
-ann.send(("EXEC",))
+ann.send(chain_of(("DEBIT", gold[ANN], 1), ("DEBIT", gold[BANK], 1), ("INCR", gold[SELLER]), ("INCR", queue)))
 time.sleep(0.5)
 os.kill(workers[BANK], signal.SIGSTOP)
 os.kill(workers[SELLER], signal.SIGCONT)

@@ -1,8 +1,7 @@
 """On a cluster port, a chain that is redirected runs as loose commands. The debit fails, the credit commits, and EXEC says "discarded".
 
 Promise: P73, a chain is whole or absent. P74: nothing runs after a failed condition. P31, for a token's transaction.
-clients/stock/README.md says to send these as one `pipeline()`, and the contract's limits say that this does not part commands
-from their MULTI.
+Each pipeline has the chain as one command, and then as MULTI CHAIN, which is refused and whose steps must not run.
 
 Trigger: no fault, and no broken connection.
 - redis-py: the pipeline goes to the first key's worker, and that shard has moved since the client last used it.
@@ -17,13 +16,13 @@ import time
 
 import redis
 from rig.case import CONTROL, finish, no_scene, say
-from rig.client import CLUSTER_DURABLE, DURABLE, Client, address
+from rig.client import CLUSTER_DURABLE, DURABLE, Client, address, chain_of
 from rig.cluster import start_fleet
 from rig.slots import key_at, slots, workers
 
 IOREDIS = """
 const [host, port, payer, payee] = process.argv.slice(1), client = new (require("ioredis").Cluster)([{ host, port: +port }]);
-client.pipeline().call("MULTI", "CHAIN").call("DEBIT", payer, 500).incrby(payee, 500).call("EXEC").exec()
+client.pipeline().call("CHAIN", 3, "DEBIT", payer, 500, 3, "INCRBY", payee, 500).call("MULTI", "CHAIN").call("DEBIT", payer, 500).incrby(payee, 500).call("EXEC").exec()
   .then(all => { console.log(JSON.stringify(all.map(([error, reply]) => error ? error.message.split(" ")[0] : reply))); process.exit(0); });
 """
 
@@ -69,14 +68,10 @@ def pipeline(client, key, *commands):
         return repr(error)
 
 
-check_trade(
-    "redis-py's chain",
-    payer,
-    payee,
-    pipeline(clients[0], payer, ("MULTI", "CHAIN"), ("DEBIT", payer, 500), ("INCRBY", payee, 500), ("EXEC",)),
-)
+steps = ("DEBIT", payer, 500), ("INCRBY", payee, 500)
+check_trade("redis-py's chain", payer, payee, pipeline(clients[0], payer, chain_of(*steps), ("MULTI", "CHAIN"), *steps, ("EXEC",)))
 
-transaction = [("MULTI",), ("INCR", counter), ("SESSION", "DO", judge("SESSION", "NEW"), "EXEC")]
+transaction = [("SESSION", "DO", judge("SESSION", "NEW"), "TRANSACTION", 2, "INCR", counter)]
 say("redis-py's transaction got", pipeline(clients[1], counter, *transaction), "and its repeat", judge.many(transaction)[-1][1])
 if judge("GET", counter) != b"1":
     broken.append(f"a token's transaction, sent twice with one token, ran {int(judge('GET', counter))} times")

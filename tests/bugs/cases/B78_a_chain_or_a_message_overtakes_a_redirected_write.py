@@ -13,7 +13,7 @@ SET bob 0 and then a chain that pays bob 30, or SET {bob}status and then PUBLISH
 import time
 
 from rig.case import CONTROL, finish, no_scene
-from rig.client import CLUSTER_DURABLE, DURABLE, FAST, Client, Err, address
+from rig.client import CLUSTER_DURABLE, DURABLE, FAST, Client, Err, address, chain_of
 from rig.cluster import start_fleet
 from rig.slots import at, owner, slots
 
@@ -54,7 +54,7 @@ def pipeline(*commands):
     no_scene("it was redirected without end")
 
 
-pipeline(("SET", bob, 0), [("MULTI", "CHAIN"), ("DEBIT", ann, 30), ("INCRBY", bob, 30), ("EXEC",)])
+pipeline(("SET", bob, 0), [chain_of(("DEBIT", ann, 30), ("INCRBY", bob, 30))])
 purses = [int(gold) for gold in judge("MGET", ann, bob)]
 pipeline(
     ("EVAL", "redis.call('set', KEYS[1], 'paid'); redis.call('publish', ARGV[1], 'first')", 1, f"{{{bob}}}status", channel),

@@ -6,7 +6,7 @@ The control puts the same `PUBLISH` in a plain `MULTI`.
 """
 
 from rig.case import CONTROL, finish, no_scene
-from rig.client import DURABLE, Client
+from rig.client import DURABLE, Client, chain_of
 from rig.cluster import Cluster, start
 
 start(Cluster("a", "--nodes", 2, "--workers", 2, "--shards", 8))
@@ -16,9 +16,8 @@ for subscriber in subscribers:
 clients, wrong = [Client(DURABLE, f"127.0.0.1{node}") for node in (0, 1)], []
 for node, expected in [(0, 3), (1, 0)]:
     clients[1 - node]("GET", "{news}unrelated")
-    replies = clients[node].many(
-        [("MULTI",) if CONTROL else ("MULTI", "CHAIN"), ("INCR", "trades"), ("PUBLISH", "news", "sold"), ("EXEC",)]
-    )[-1]
+    steps = ("INCR", "trades"), ("PUBLISH", "news", "sold")
+    replies = clients[node].many([("MULTI",), *steps, ("EXEC",)] if CONTROL else [chain_of(*steps)])[-1]
     if not isinstance(replies, list):
         no_scene(f"it was refused: {replies}")
     if replies[1] != expected:

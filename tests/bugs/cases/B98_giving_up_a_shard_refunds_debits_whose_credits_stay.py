@@ -16,7 +16,7 @@ import signal
 import time
 
 from rig.case import CONTROL, TMP, finish, need, until
-from rig.client import PORT, durable
+from rig.client import PORT, chain_of, durable
 from rig.cluster import Fleet
 from rig.slots import key_on
 
@@ -35,7 +35,7 @@ def stop_midway():
     client, [gate], [last] = fleet.client(0), fleet.pids(1, "worker"), fleet.pids(3, "worker")
     client.many([["SET", anns_gold, 100], ["HSET", bobs_items, "sword", 1], ["DEL", anns_items]])
     os.kill(gate, signal.SIGSTOP)
-    client.send(["MULTI", "CHAIN"], *trade, ["EXEC"])
+    client.send(chain_of(*trade))
     time.sleep(0.25)
     if not CONTROL:
         os.kill(last, signal.SIGSTOP)

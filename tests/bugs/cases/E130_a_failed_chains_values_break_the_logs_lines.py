@@ -20,7 +20,7 @@ cluster = guarded()
 need(cluster.start(env={**os.environ, "TIDEMARK_LOG_FORMAT": "json"}), "the cluster did not start")
 game, value = login(port=DURABLE), "a save file " * (350 if CONTROL else 3500)
 game("LPUSH", "bob", 1)
-reply = game.many([("MULTI", "CHAIN"), ("SET", "ann", value), ("INCRBY", "bob", 30), ("EXEC",)])[-1]
+reply = game.chain(("SET", "ann", value), ("INCRBY", "bob", 30))
 if not isinstance(reply, list):
     finish(False, f"the chain was refused whole: {reply}")
 need(until(lambda: cluster.log("WRONGTYPE"), 10), "the failure was not logged")

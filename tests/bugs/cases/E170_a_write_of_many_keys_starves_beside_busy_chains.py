@@ -11,7 +11,7 @@ import random
 import time
 
 from rig.case import CONTROL, finish_timed, in_background, no_scene, say
-from rig.client import DURABLE, Client, address, is_refused
+from rig.client import DURABLE, Client, address, chain_of, is_refused
 from rig.cluster import start_fleet
 from rig.slots import tags
 
@@ -26,16 +26,16 @@ worldline, trades = fleet.status()["worldline"], []
 def trade() -> None:
     players = [Client(DURABLE, address(n % 2)) for n in range(64)]
     for player in players:
-        player.send(*[("PING",)] * 5)
+        player.send(("PING",))
     while True:
         for player in players:
-            trades.append([player.read() for _ in range(5)][-1])
+            trades.append(player.read())
             steps = [
                 ("DEBIT", payer + "gold", 1),
                 ("INCRBY", payee + "gold", 1),
                 *(("ZINCRBY", it, 1, "ann") for it in random.sample(boards, 30)),
             ]
-            player.send(("MULTI", "CHAIN"), *steps, ("EXEC",))
+            player.send(chain_of(*steps))
 
 
 for _ in range(8):

@@ -16,13 +16,15 @@ const TRADE: &str =
 const STOCK: &str = "SET {b}gold 100; HSET {a}inv sword 1; DEL {a}gold; DEL {b}inv";
 const HOLDINGS: &str = "GET {b}gold; HGET {a}inv sword; GET {a}gold; HGET {b}inv sword";
 
-fn queue(raw: &mut Raw, commands: &str) -> String {
-    raw.call(&format!("MULTI CHAIN; {commands}"))
+/// The one command for steps that are parted by semicolons.
+fn whole(steps: &str) -> String {
+    let counted =
+        steps.split(';').map(|step| format!(" {} {step}", step.split_whitespace().count()));
+    format!("CHAIN{}", counted.collect::<String>())
 }
 
-fn chain(raw: &mut Raw, commands: &str) -> String {
-    queue(raw, commands);
-    raw.call("EXEC")
+fn chain(raw: &mut Raw, steps: &str) -> String {
+    raw.call(&whole(steps))
 }
 
 fn counts(cluster: &Cluster) -> Value {
@@ -35,14 +37,18 @@ fn a_chain_runs_whole_or_is_paid_back_on_every_port_and_in_every_database() {
     for (port, database) in Port::ALL.into_iter().flat_map(|port| [(port, 0), (port, 3)]) {
         let mut raw = Raw::on(&cluster, 0, port);
         // The chain waits for what is before it, and holds up what is behind it.
-        let replies = raw
-            .call(&format!("SELECT {database}; {STOCK}; MULTI CHAIN; {TRADE}; EXEC; {HOLDINGS}"));
-        assert!(replies.ends_with("+QUEUED; [:70 :0 :30 :1]; 70; 0; 30; 1"), "{replies}");
-        assert_starts(chain(&mut raw, TRADE), "-INSUFFICIENT");
+        let replies =
+            raw.call(&format!("SELECT {database}; {STOCK}; {}; {HOLDINGS}", whole(TRADE)));
+        assert!(replies.ends_with("; [:70 :0 :30 :1]; 70; 0; 30; 1"), "{replies}");
+        assert_eq!(
+            chain(&mut raw, TRADE),
+            "-INSUFFICIENT the balance is less than the amount, in command 2 ('hdebit')"
+        );
         assert_eq!(raw.call(HOLDINGS), "70; 0; 30; 1");
     }
     let mut raw = Raw::to(&cluster, 1);
-    assert_eq!(chain(&mut raw, "INCR {a}n; INCR {b}n; INCR {a}n"), "[:1 :1 :2]");
+    let replies = raw.call("MULTI CHAIN; INCR {a}n; INCR {b}n; INCR {a}n; EXEC");
+    assert_eq!(replies, "+OK; +QUEUED; +QUEUED; +QUEUED; [:1 :1 :2]");
     assert_eq!(raw.call("SESSION INFO"), "[worldline :1 issued :1 committed :1]");
     eventually("every record and receipt to go", || {
         let counts = counts(&cluster);
@@ -54,20 +60,19 @@ fn a_chain_runs_whole_or_is_paid_back_on_every_port_and_in_every_database() {
 fn a_chain_with_a_token_runs_once_through_any_gateway() {
     let cluster = Cluster::up(TWO_NODES);
     for port in Port::ALL {
-        let [mut one, mut other] = [0, 1].map(|node| Raw::on(&cluster, node, port));
+        let (mut one, mut other) = (Raw::on(&cluster, 0, port), Raw::to(&cluster, 1));
         one.call(STOCK);
         let mut token = one.call("SESSION NEW");
         for (first, reply) in [("DO", "[:70 :0 :30 :1]"), ("RETRY", "-INSUFFICIENT")] {
             let mut old = token.clone();
-            queue(&mut one, TRADE);
-            assert_starts(one.with_token(first, &mut token, "EXEC"), reply);
-            queue(&mut other, TRADE);
+            assert_starts(one.with_token(first, &mut token, &whole(TRADE)), reply);
+            other.call(&format!("MULTI CHAIN; {TRADE}"));
             assert_starts(other.with_token("RETRY", &mut old, "EXEC"), reply);
             assert_eq!(one.call(HOLDINGS), "70; 0; 30; 1");
         }
-        let whole = "CHAIN 3 DEBIT {b}gold 1 2 INCR {a}gold";
-        assert_eq!(one.with_token("DO", &mut token.clone(), whole), "[:69 :31]");
-        assert_eq!(other.with_token("RETRY", &mut token, whole), "[:69 :31]");
+        let gift = "CHAIN 3 DEBIT {b}gold 1 2 INCR {a}gold";
+        assert_eq!(one.with_token("DO", &mut token.clone(), gift), "[:69 :31]");
+        assert_eq!(other.with_token("RETRY", &mut token, gift), "[:69 :31]");
         for bad in ["CHAIN", "CHAIN 0", "CHAIN 3 INCR n", "CHAIN INCR n", "CHAIN 2 GET n"] {
             assert_starts(one.with_token("DO", &mut token, bad), "top-level -ERR a chain");
         }
@@ -79,7 +84,7 @@ fn a_chain_with_a_token_runs_once_through_any_gateway() {
 #[test]
 fn bad_input_refuses_the_whole_chain_and_says_why() {
     let cluster = Cluster::up(TWO_NODES);
-    let too_many = ["INCR {a}n"; 64].join(";");
+    let (too_many, mut begun) = (["INCR {a}n"; 64].join(";"), Raw::to(&cluster, 0));
     for port in Port::ALL {
         let mut raw = Raw::on(&cluster, 0, port);
         raw.call(STOCK);
@@ -92,9 +97,11 @@ fn bad_input_refuses_the_whole_chain_and_says_why() {
             ("INCRBY {a}n", "-ERR wrong number of arguments"),
             (&too_many, "-ERR a chain may have at most 64 commands"),
         ] {
-            let replies = queue(&mut raw, &format!("DEBIT {{b}}gold 1; {commands}"));
+            let steps = format!("DEBIT {{b}}gold 1; {commands}");
+            assert_starts(chain(&mut raw, &steps), why);
+            let replies = begun.call(&format!("MULTI CHAIN; {steps}"));
             assert!(replies.contains(why), "{replies}");
-            assert_starts(raw.call("EXEC"), "-EXECABORT");
+            assert_starts(begun.call("EXEC"), "-EXECABORT");
         }
         assert_eq!(
             chain(&mut raw, "DEBIT {b}gold 1; INCRBY {a}gold 28.5"),
@@ -104,12 +111,13 @@ fn bad_input_refuses_the_whole_chain_and_says_why() {
             let reply = chain(&mut raw, &format!("DEBIT {{b}}gold 1; {step}"));
             assert_starts(reply, "-ERR a chain takes only simple steps");
         }
-        assert_starts(raw.call("MULTI CHAIN; EXEC"), "+OK; -ERR a chain needs");
-        raw.call("WATCH {b}gold");
-        assert_starts(chain(&mut raw, TRADE), "-ERR a chain cannot follow WATCH");
-        queue(&mut raw, TRADE);
-        assert_eq!(raw.call("DISCARD; GET {b}gold; GET {a}n"), "+OK; 100; $-1");
+        assert_starts(raw.call("CHAIN"), "-ERR a chain needs");
     }
+    assert_starts(begun.call("MULTI CHAIN; EXEC"), "+OK; -ERR a chain needs");
+    begun.call(&format!("WATCH {{b}}gold; MULTI CHAIN; {TRADE}"));
+    assert_starts(begun.call("EXEC"), "-ERR a chain cannot follow WATCH");
+    begun.call(&format!("MULTI CHAIN; {TRADE}"));
+    assert_eq!(begun.call("DISCARD; GET {b}gold; GET {a}n"), "+OK; 100; $-1");
     assert_eq!(counts(&cluster)["begun"], 0);
 }
 
@@ -146,8 +154,7 @@ fn stop_midway(cluster: &Cluster, commands: &str) -> Raw {
         }
         let [gate, last] = [1, 2].map(|node| pid(cluster, "worker", node));
         pause(gate);
-        queue(&mut raw, commands);
-        raw.send("EXEC");
+        raw.send(&whole(commands));
         sleep(Duration::from_millis(400));
         pause(last);
         signal(gate, Signal::CONT);
@@ -228,12 +235,10 @@ fn a_chain_that_outlasts_its_timeout_is_in_doubt_and_its_retry_has_the_reply() {
     raw.call(STOCK);
     let mut token = raw.call("SESSION NEW");
     pause(worker);
-    queue(&mut raw, TRADE);
-    assert_starts(raw.with_token("DO", &mut token, "EXEC"), "top-level -INDOUBT");
+    assert_starts(raw.with_token("DO", &mut token, &whole(TRADE)), "top-level -INDOUBT");
     signal(worker, Signal::CONT);
     eventually("the chain to end unasked", || raw.call("HGET {b}inv sword") == "1");
-    queue(&mut raw, TRADE);
-    assert_eq!(raw.with_token("RETRY", &mut token, "EXEC"), "[:70 :0 :30 :1]");
+    assert_eq!(raw.with_token("RETRY", &mut token, &whole(TRADE)), "[:70 :0 :30 :1]");
     assert_eq!(raw.call(HOLDINGS), "70; 0; 30; 1");
 }
 
@@ -265,8 +270,7 @@ fn a_chain_does_not_begin_if_it_would_take_any_worker_past_its_limit() {
         let commands = format!("DEBIT {{b}}gold 1{}", steps.collect::<String>());
         assert_starts(chain(&mut raw, &commands), "-OOM");
         let mut token = raw.call("SESSION NEW");
-        queue(&mut raw, &commands);
-        assert_starts(raw.with_token("DO", &mut token, "EXEC"), "-OOM");
+        assert_starts(raw.with_token("DO", &mut token, &whole(&commands)), "-OOM");
         assert_eq!(raw.call(&format!("GET {{b}}gold; EXISTS {tag}map0")), "100; :0");
     }
     let one = format!("DEBIT {{b}}gold 1; SET {{a}}map {map}");

@@ -58,10 +58,7 @@ fn a_worker_answers_for_its_own_slots_and_redirects_the_others_if_asked() {
         assert_eq!(a.call("MULTI; GET b; EXEC"), "+OK; +QUEUED; [3]");
         assert_eq!(a.call("WATCH b; GET b; UNWATCH; GET b"), format!("+OK; 3; +OK; {moved}"));
         assert_starts(a.call("MGET a b"), "-CROSSSLOT");
-        assert_eq!(
-            a.call("MULTI CHAIN; DEBIT a 2; INCRBY b 2; EXEC"),
-            "+OK; +QUEUED; +QUEUED; [:0 :5]"
-        );
+        assert_eq!(a.call("CHAIN 3 DEBIT a 2 3 INCRBY b 2"), "[:0 :5]");
         assert_eq!(a.call("FLUSHALL; DBSIZE"), "+OK; :0");
         assert_eq!(b.call("GET b; FLUSHALL"), "$-1; +OK");
     }
@@ -117,7 +114,7 @@ fn a_worker_forwards_every_kind_of_command_for_a_client_that_has_not_asked() {
                 other.call("SET b 5; INCR b; WAITAOF 1 0 0"),
                 &format!("+OK; :6; {waited}"),
             );
-            assert!(other.call("MULTI CHAIN; DEBIT b 9; INCR a; EXEC").contains("-INSUFFICIENT"));
+            assert!(other.call("CHAIN 3 DEBIT b 9 2 INCR a").contains("-INSUFFICIENT"));
             assert_eq!(
                 other.call("WATCH b; INCR b; MULTI; INCR b; EXEC"),
                 "+OK; :7; +OK; +QUEUED; *-1"
@@ -152,6 +149,7 @@ fn a_token_is_good_at_every_worker_and_gateway_and_a_repeat_runs_once() {
     assert_eq!(a.with_token("DO", &mut token, "INCR a"), ":1");
     assert_eq!(gateway.with_token("DO", &mut token, "GET b"), "1");
     eventually("the commit", || b.call(&format!("SESSION WAIT 1000 {token}")) == ":3");
+    assert_eq!(a.call("COMMAND GETKEYS CHAIN 2 INCR x 2 INCR y"), "[x]");
     assert_eq!(a.call("COMMAND GETKEYS SESSION DO token CHAIN 2 INCR x 2 INCR y"), "[x]");
 }
 

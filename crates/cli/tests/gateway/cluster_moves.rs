@@ -214,7 +214,7 @@ fn nothing_overtakes_a_command_that_was_redirected_unasked() {
         ("SET KEY 3", "-MOVED"),
         ("INCR KEY; GET KEY", "-MOVED"),
         ("MULTI; INCR KEY; EXEC", "-ERR not executed"),
-        ("MULTI CHAIN; INCR other; INCR KEY; EXEC", "-ERR not executed"),
+        ("CHAIN 2 INCR other 2 INCR KEY", "-ERR not executed"),
         ("BLPOP {KEY}:jobs 1", "-ERR not executed"),
         ("WATCH KEY", "-ERR not executed"),
     ] {

@@ -81,7 +81,7 @@ fn a_chains_publish_counts_its_gateways_subscribers_and_a_routed_tokens_counts_a
         [0, 0, 1].map(|node| Raw::on(&cluster, node, Port::Fast));
     subscriber.call("SUBSCRIBE a");
     for first_key in ["a", "b"] {
-        let chain = format!("MULTI CHAIN; DEL {first_key}; PUBLISH a sold; EXEC");
+        let chain = format!("CHAIN 2 DEL {first_key} 3 PUBLISH a sold");
         far.call("GET a");
         assert!(near.call(&chain).ends_with("[:0 :1]"));
         near.call("GET a");

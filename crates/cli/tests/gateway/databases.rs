@@ -36,8 +36,7 @@ fn a_token_keeps_the_database_that_it_was_made_in() {
     let mut token = maker.call("SESSION NEW");
     assert_eq!(other.with_token("DO", &mut token, "MSET {a} 1 {b} 2"), "+OK");
     token = other.call(&format!("SESSION ACK 1 {token}"));
-    other.call("MULTI; INCR {b}");
-    assert_eq!(other.with_token("RETRY", &mut token, "EXEC"), "[:3]");
+    assert_eq!(other.with_token("RETRY", &mut token, "TRANSACTION 2 INCR {b}"), "[:3]");
     assert_eq!((maker.call("GET {b}"), other.call("GET {b}")), ("3".into(), "$-1".into()));
 }
 

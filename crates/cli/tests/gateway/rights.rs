@@ -114,6 +114,10 @@ fn a_rule_is_refused_or_forbids_what_it_names() {
         ("-session|do", &format!("SESSION DO {token} GET k")),
         ("-@transaction", &format!("SESSION DO {token} TRANSACTION 2 GET k")),
         ("-multi|chain", &format!("SESSION DO {token} CHAIN 2 INCR k")),
+        ("-chain", &format!("SESSION DO {token} CHAIN 2 INCR k")),
+        ("-multi|chain", "CHAIN 2 INCR k"),
+        ("-chain", "CHAIN 2 INCR k"),
+        ("-incr", "CHAIN 2 DEL k 2 INCR k"),
     ]) {
         assert_eq!(admin.call(&format!("ACL SETUSER u{number} on >p ~* +@all {rule}")), "+OK");
         let mut user = Raw::at(address_of(&cluster, Port::Fast, "k"));

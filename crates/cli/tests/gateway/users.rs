@@ -58,6 +58,7 @@ fn a_named_user_has_only_its_own_commands_keys_and_channels() {
         "PSUBSCRIBE *",
         "ACL SETUSER game +@all",
         "FUNCTION FLUSH",
+        "CHAIN 3 SET player:1 y 3 SET secret y",
         &format!("SESSION DO {token} GET secret"),
         &format!("SESSION DO {token} CHAIN 3 SET player:1 y 3 SET secret y"),
         &format!("SESSION DO {token} TRANSACTION 2 INCR player:{{1}} 2 DEL secret{{1}}"),
@@ -103,6 +104,10 @@ fn neither_a_pipeline_nor_a_transaction_is_a_way_round_a_limit() {
         let replies = game.call(&format!("{pipeline} SET secret{{1}} 1"));
         assert_starts(replies, &format!("{}-NOPERM", "+OK; ".repeat(51)));
         for start in ["MULTI", "MULTI CHAIN"] {
+            if start != "MULTI" {
+                game = Raw::on(&cluster, 0, Port::Session);
+                assert_eq!(game.call("AUTH game sesame; SESSION BEGIN"), "+OK; +OK");
+            }
             assert_eq!(game.call(&format!("{start}; SET player:{{1}} 2")), "+OK; +QUEUED");
             assert_starts(game.call("SET secret{1} 1"), "-NOPERM");
             assert_starts(game.call("EXEC"), "-EXECABORT");

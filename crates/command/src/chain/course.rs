@@ -205,12 +205,8 @@ impl Course {
         self.error(self.stopped_at? + 1 + debit)
     }
 
-    /// A condition's error is left as it is, since callers expect that one.
     fn with_place(&self, index: u8, error: &str) -> String {
-        match self.command(index) {
-            command if is_condition(command) => error.into(),
-            command => format!("{error}, in command {} ('{}')", index + 1, command.spec().name),
-        }
+        format!("{error}, in command {} ('{}')", index + 1, self.command(index).spec().name)
     }
 
     /// Whether a chain that is over is neither whole nor absent.

@@ -52,11 +52,15 @@ impl Checker {
                 self.check_implied("session", word)?;
                 rest.get(1..).filter(|_| carries(word)).unwrap_or_default()
             }
+            [name, ..] if is_chain_word(name) => args,
             _ => return self.check_within(args, &budget).map(drop),
         };
         let Some(kind) = command.first().filter(|word| is_whole_word(word)) else {
             return self.check_within(command, &budget).map(drop);
         };
+        if is_chain_word(kind) {
+            self.check_implied("chain", b"")?;
+        }
         self.check_implied("multi", if is_chain_word(kind) { kind } else { b"" })?;
         self.check_implied("exec", b"")?;
         split_whole(command).try_for_each(|inner| self.check_within(inner?, &budget).map(drop))

@@ -30,8 +30,7 @@ fn regain_touch(rig: &mut Rig) {
 
 #[test]
 fn a_write_that_waited_through_a_pause_runs_only_if_its_client_is_still_there() {
-    let writes =
-        ["SET a 1", "MULTI\nINCR a\nEXEC", "MULTI CHAIN\nINCR a\nEXEC", "FLUSHALL", "BLPOP a 0"];
+    let writes = ["SET a 1", "MULTI\nINCR a\nEXEC", "CHAIN 2 INCR a", "FLUSHALL", "BLPOP a 0"];
     for (port, write) in Port::ALL.into_iter().flat_map(|port| writes.map(|it| (port, it))) {
         for has_left in [false, true] {
             let mut rig = rig();
@@ -124,8 +123,8 @@ fn a_gateway_that_is_out_of_touch_sends_only_cluster_clients_plain_commands_away
     let token = rig.new_token(id);
     lose_touch(&mut rig);
     assert_eq!(
-        rig.say_codes(id, "CLUSTER SLOTS; GET a; MULTI CHAIN; INCR a; EXEC; WAITAOF 1 0 0"),
-        "-CLUSTERDOWN -CLUSTERDOWN +OK +QUEUED -CLUSTERDOWN -ERR"
+        rig.say_codes(id, "CLUSTER SLOTS; GET a; CHAIN 2 INCR a; WAITAOF 1 0 0"),
+        "-CLUSTERDOWN -CLUSTERDOWN -CLUSTERDOWN -ERR"
     );
     assert!(rig.say(id, "CLUSTER INFO").contains("cluster_state:fail"));
     assert_eq!(rig.say_codes(plain, "TIDEMARK SLOTS"), "-TRYAGAIN");

@@ -96,8 +96,10 @@ fn a_transaction_that_is_refused_in_part_runs_none_of_its_commands() {
     let id = rig.connect_to(Port::Fast);
     let (token, value) = (rig.new_token(id), "x".repeat(30_000));
     let (set, reply) = (encode(&["SET", "{a}", &value]), Reply::Bulk(vec![b'x'; 200_000]));
-    let ends = [encode(&["EXEC"]), encode(&["SESSION", "DO", &token, "EXEC"])];
-    let pair = ends.map(|end| [encode(&["MULTI"]), set.repeat(3), end].concat()).concat();
+    let transaction = [encode(&["MULTI"]), set.repeat(3), encode(&["EXEC"])].concat();
+    let head = ["SESSION", "DO", &token, "TRANSACTION"];
+    let with_token = encode(&[&head[..], &["3", "SET", "{a}", &value].repeat(3)].concat());
+    let pair = [transaction, with_token].concat();
     write(&mut rig, id, &pair.repeat(500), Some(&reply));
     let mut heard = Vec::new();
     for _ in 0..1000 {
@@ -107,12 +109,12 @@ fn a_transaction_that_is_refused_in_part_runs_none_of_its_commands() {
     }
     heard.retain(|line| !line.starts_with('$') || line == "$200000");
     heard.retain(|line| line != "*2");
-    assert_eq!((heard.len(), count(&heard, "$")), (5000, rig.ran));
+    assert_eq!((heard.len(), count(&heard, "$")), (3000, rig.ran));
     assert!(count(&heard, "-REFUSED") > 0 && count(&heard, "-INDOUBT") > 0);
-    for (index, replies) in heard.chunks(5).enumerate() {
+    for replies in heard.chunks(6) {
         assert_eq!(replies[0], "+OK");
         assert!(count(replies, "+QUEUED") == 3 || replies[4].starts_with('-'), "{replies:?}");
-        assert!(index % 2 == 0 || replies[4] != "-REFUSED", "a token's write may be a repeat");
+        assert!(replies[5] != "-REFUSED", "a token's write may be a repeat");
     }
 }
 

@@ -40,8 +40,16 @@ const REFUSED: [&str; 19] = [
     "SESSION DO bad EXEC x",
     "SESSION DO bad INCR a",
 ];
-const NEXT: [&str; 7] =
-    ["INCR a", "EXEC", "DISCARD", "RESET", "SESSION NEW", "SELECT 0", "MULTI; INCR a; EXEC"];
+const NEXT: [&str; 8] = [
+    "INCR a",
+    "CHAIN 2 INCR a",
+    "EXEC",
+    "DISCARD",
+    "RESET",
+    "SESSION NEW",
+    "SELECT 0",
+    "MULTI; INCR a; EXEC",
+];
 const TOO_MANY_ARGS: usize = 1 << 20;
 
 #[derive(Debug, PartialEq)]
@@ -53,6 +61,7 @@ enum Answer {
 
 #[derive(Default)]
 struct Model {
+    has_begun: bool,
     transaction: Option<Open>,
     is_watching: bool,
     has_refused_multi: bool,
@@ -71,7 +80,7 @@ impl Model {
         let runs_data = !(self.has_refused_multi || self.has_refused_select);
         self.has_refused_select |= command == "SELECT 16";
         if command == "RESET" {
-            *self = Model::default();
+            *self = Model { has_begun: self.has_begun, ..Model::default() };
             return Answer::Result;
         }
         if command.contains("EXEC") || command == "DISCARD" {
@@ -91,8 +100,9 @@ impl Model {
             return Answer::Error;
         }
         let is_accepted = match command {
-            "PING" | "MULTI" | "MULTI CHAIN" | "SELECT 0" | "WATCH a" => true,
-            "INCR a" => runs_data,
+            "PING" | "MULTI" | "SELECT 0" | "WATCH a" => true,
+            "MULTI CHAIN" => self.has_begun,
+            "INCR a" | "CHAIN 2 INCR a" => runs_data,
             "SESSION NEW" => !self.has_refused_select,
             _ => false,
         };
@@ -142,7 +152,8 @@ fn ask(rig: &mut Rig, id: ConnectionId, command: &str) -> Answer {
 }
 
 fn hold_against_the_model(port: Port, is_cluster_client: bool, story: &str) {
-    let (rig, mut model) = (&mut Rig::new(), Model::default());
+    let (rig, mut model) =
+        (&mut Rig::new(), Model { has_begun: port == Port::Session, ..Model::default() });
     let id = rig.connect_to(port);
     if is_cluster_client {
         rig.gateway.speak_cluster(id, ([127, 0, 0, 1], 1).into());

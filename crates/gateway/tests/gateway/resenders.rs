@@ -61,6 +61,7 @@ fn every_kind_of_write_is_refused_and_halts_nothing() {
     let id = opened_with(&mut rig, Port::Session, IOREDIS);
     for write in [
         "SET k 1",
+        "CHAIN 2 INCR k",
         "EVAL return 0",
         "FCALL f 0",
         "SCRIPT LOAD return",

@@ -36,11 +36,11 @@ fn a_refused_watch_aborts_the_next_transaction_and_no_other() {
 
 #[test]
 fn a_refused_watch_aborts_a_tokens_transaction_too() {
-    on_each_port(|rig, id| {
-        let token = rig.new_token(id);
-        let commands = format!("WATCH {{a}} {{b}}; MULTI; SET {{a}} me; SESSION DO {token} EXEC");
-        assert_eq!(run(rig, id, &commands), "-CROSSSLOT +OK +QUEUED -EXECABORT");
-    });
+    let rig = &mut Rig::new();
+    let id = rig.connect();
+    let token = rig.new_token(id);
+    let commands = format!("WATCH {{a}} {{b}}; MULTI; SET {{a}} me; SESSION DO {token} EXEC");
+    assert_eq!(run(rig, id, &commands), "-CROSSSLOT +OK +QUEUED -EXECABORT");
 }
 
 #[test]
@@ -60,12 +60,12 @@ fn whatever_would_end_a_watch_ends_its_refusal() {
 
 #[test]
 fn a_watched_transaction_takes_no_token() {
-    on_each_port(|rig, id| {
-        let token = rig.new_token(id);
-        assert_eq!(run(rig, id, "WATCH {a}"), ":1");
-        let commands = format!("MULTI; SET {{a}} me; SESSION DO {token} EXEC");
-        assert_eq!(run(rig, id, &commands), "+OK +QUEUED -EXECABORT");
-    });
+    let rig = &mut Rig::new();
+    let id = rig.connect();
+    let token = rig.new_token(id);
+    assert_eq!(run(rig, id, "WATCH {a}"), ":1");
+    let commands = format!("MULTI; SET {{a}} me; SESSION DO {token} EXEC");
+    assert_eq!(run(rig, id, &commands), "+OK +QUEUED -EXECABORT");
 }
 
 #[test]

@@ -421,7 +421,7 @@ fn with_no_leader_only_a_gateway_that_was_never_confirmed_refuses_a_new_session(
 fn the_end_of_a_transaction_that_comes_alone_is_in_doubt() {
     for port in [Port::Session, Port::Fast, Port::Durable] {
         let mut rig = Rig::new();
-        let (first, second) = (rig.connect_to(port), rig.connect_to(port));
+        let (first, second) = (rig.connect(), rig.connect_to(port));
         let token = rig.new_token(first);
         let whole = format!("MULTI; INCR {{a}}; SESSION DO {token} EXEC");
         assert_eq!(rig.say(first, &whole), "+OK +QUEUED");
@@ -440,13 +440,14 @@ fn a_library_is_answered_for_no_part_of_a_transaction_that_it_is_still_writing()
     for port in [Port::Session, Port::Fast, Port::Durable] {
         let mut rig = Rig::new();
         let (begun, id) = (rig.connect(), rig.connect_stock(port));
-        let token = rig.new_token(id);
         assert_eq!(rig.say(begun, "MULTI") + &rig.say(begun, "DISCARD"), "+OK+OK");
         for command in ["MULTI", "INCR {a}", "INCR {a}"] {
             assert_eq!(rig.say(id, command), "");
         }
-        assert_eq!(rig.say(id, &format!("SESSION DO {token} EXEC")), "+OK +QUEUED +QUEUED");
+        assert_eq!(rig.say(id, "EXEC"), "+OK +QUEUED +QUEUED");
         rig.serve();
+        rig.commit();
+        rig.publish();
         rig.hear(id);
 
         // One that waits for each reply is held up once.

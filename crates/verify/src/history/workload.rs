@@ -174,6 +174,14 @@ impl Words {
         Some(commands).filter(|commands| commands.len() > 1 || self.is_chain())
     }
 
+    /// As `CHAIN` takes a chain, and a token's `TRANSACTION` a transaction.
+    pub fn as_one_command(&self) -> Words {
+        let Some(commands) = self.transaction() else { return Words(self.0.clone()) };
+        let name = if self.is_chain() { Words::CHAIN } else { "TRANSACTION" };
+        let counted = commands.into_iter().flat_map(|it| [vec![it.0.len().to_string()], it.0]);
+        Words([name.into()].into_iter().chain(counted.flatten()).collect())
+    }
+
     /// Appends the command as the native protocol carries it.
     pub fn encode(&self, out: &mut Vec<u8>) {
         let Some(commands) = self.transaction() else {

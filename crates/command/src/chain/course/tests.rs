@@ -60,7 +60,10 @@ fn a_failed_condition_pays_back_those_before_it_and_is_the_reply() {
         course.advance(&encoded(RAN)).unwrap();
     }
     assert!(course.next_step().is_none());
-    assert_eq!((reply(&course), course.describe_failure()), (error("WRONGTYPE"), None));
+    assert_eq!(
+        (reply(&course), course.describe_failure()),
+        (error("WRONGTYPE, in command 3 ('debit')"), None)
+    );
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! A blocking Redis connection, written apart from the gateway so that they share no mistake.
 
-use std::collections::VecDeque;
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
@@ -20,14 +19,13 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
 /// Longer than any pause that the runner injects and the gateway's own timeout together.
 pub const TIMEOUT: Duration = Duration::from_secs(15);
 
-/// With, for each command in flight, how many replies come before its own.
-pub struct Redis(BufReader<TcpStream>, VecDeque<usize>);
+pub struct Redis(BufReader<TcpStream>);
 
 impl Redis {
     pub fn connect(gateway: SocketAddr, password: Option<&str>) -> io::Result<Redis> {
         let stream = TcpStream::connect_timeout(&gateway, CONNECT_TIMEOUT)?;
         stream.set_nodelay(true)?;
-        let mut redis = Redis(BufReader::new(stream), VecDeque::new());
+        let mut redis = Redis(BufReader::new(stream));
         if let Some(password) = password {
             redis.send(&[vec!["AUTH".into(), password.into()]])?;
             redis.receive(CONNECT_TIMEOUT)?;
@@ -43,20 +41,13 @@ impl Redis {
         !is_quiet || stream.set_nonblocking(false).is_err()
     }
 
-    /// A chain is one command here, as [`Words`] has it. What precedes it goes before its `EXEC`.
+    /// A chain may end any of them, as [`Words`] has it.
     pub fn send(&mut self, commands: &[Vec<String>]) -> io::Result<()> {
         let mut bytes = Vec::new();
         for words in commands {
             let at = words.iter().position(|word| word == Words::CHAIN).unwrap_or(words.len());
-            let Some(queued) = Words(words[at..].into()).transaction() else {
-                write_command(&mut bytes, words);
-                self.1.push_back(0);
-                continue;
-            };
-            write_command(&mut bytes, &["MULTI".into(), Words::CHAIN.into()]);
-            queued.iter().for_each(|command| write_command(&mut bytes, &command.0));
-            write_command(&mut bytes, &[&words[..at], &["EXEC".into()]].concat());
-            self.1.push_back(1 + queued.len());
+            let chain = Words(words[at..].into()).as_one_command();
+            write_command(&mut bytes, &[&words[..at], &chain.0].concat());
         }
         self.0.get_mut().write_all(&bytes)
     }
@@ -69,12 +60,9 @@ impl Redis {
     }
 
     pub fn receive(&mut self, timeout: Duration) -> io::Result<Reply> {
-        let queued = self.1.pop_front().unwrap_or(0);
-        if self.0.buffer().is_empty() || queued > 0 {
+        if self.0.buffer().is_empty() {
             self.0.get_ref().set_read_timeout(Some(timeout))?;
         }
-        // If one of these is an error, so is the reply to `EXEC`.
-        (0..queued).try_for_each(|_| read_value(&mut self.0, &mut Vec::new()).map(drop))?;
         read_value(&mut self.0, &mut Vec::new())
     }
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_command::{Command, Reply, Route, encode_command, shard_of};
+use tidemark_command::{Command, Reply, Route, encode_command, parse_int, shard_of};
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ShardId, Time};
 use tidemark_gateway::{Port, Ports};
@@ -143,9 +143,9 @@ impl Client {
                 .collect();
             call.bytes.extend_from_slice(&before[..before.len() - bytes.len()]);
             call.commands += 1;
-            call.is_chain |= words == [b"MULTI", b"CHAIN"];
             self.has_tokens |= words[0] == b"SESSION" && words[1] != b"WAIT";
             let words = if words[0] == b"SESSION" { words.get(3..).unwrap_or(&[]) } else { &words };
+            call.is_chain |= words.first().is_some_and(|name| *name == b"CHAIN");
             call.shard = call.shard.or(shard_for(words, shards));
             is_in_transaction = words.first().is_some_and(|name| match *name {
                 b"MULTI" => true,
@@ -267,6 +267,10 @@ fn owners_in(reply: &Reply, shards: usize) -> Vec<(ShardId, SocketAddr)> {
 }
 
 fn shard_for(words: &[&[u8]], shards: usize) -> Option<ShardId> {
+    let words = match words {
+        [b"CHAIN" | b"TRANSACTION", count, rest @ ..] => &rest[..parse_int(count)? as usize],
+        _ => words,
+    };
     let mut encoded = Vec::new();
     encode_command(&mut encoded, words);
     match Command::parse(&encoded).ok()?.0.route() {

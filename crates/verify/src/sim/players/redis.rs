@@ -348,13 +348,14 @@ pub fn render_ask(workload: &Workload, token: &str, ask: Ask, what: &Move) -> St
     }
 }
 
-/// A command after `prefix`. For a transaction, it is the `EXEC` that takes the prefix.
+/// A command after `prefix`. Only a transaction with no token is sent as several.
 pub fn render_as(prefix: &str, words: &Words) -> String {
-    let Some(commands) = words.transaction() else { return render(&format!("{prefix} {words}")) };
+    let Some(commands) = words.transaction().filter(|_| prefix.is_empty() && !words.is_chain())
+    else {
+        return render(&format!("{prefix} {}", words.as_one_command()));
+    };
     let queued: String = commands.iter().map(|command| render(&command.to_string())).collect();
-    render(if words.is_chain() { "MULTI CHAIN" } else { "MULTI" })
-        + &queued
-        + &render(&format!("{prefix} EXEC"))
+    render("MULTI") + &queued + &render("EXEC")
 }
 
 pub fn render(line: &str) -> String {
