@@ -48,7 +48,7 @@ impl Conversation {
             (Verb::Multi, [kind]) if is_chain_word(kind) && self.may_resend => {
                 return Err(Refusal::other(
                     "MULTI CHAIN needs SESSION BEGIN, since a client may part its steps; \
-                     send one command, as in CHAIN 3 DEBIT ann 30 3 INCRBY bob 30",
+                     send DISCARD, and then one command, as in CHAIN 3 DEBIT ann 30 3 INCRBY bob 30",
                 ));
             }
             (Verb::Multi, kind @ ([] | [_])) if kind.iter().all(|word| is_chain_word(word)) => {

@@ -12,7 +12,7 @@ import os
 import signal
 
 from rig.case import CONTROL, finish_timed, need, no_scene, until
-from rig.client import DURABLE, FAST, Client, ask, chain_of, is_refused
+from rig.client import DURABLE, FAST, PORT, Client, ask, is_refused
 from rig.cluster import Cluster, start
 from rig.slots import tags
 
@@ -26,7 +26,10 @@ additions = [("SADD", place + "set", *range(500_000)) for place in others]
 channels = (market.ljust(length, "a") for length in (8 << 10, 1 << 10))
 channel = next(it for it in channels if not is_refused(ann.chain(("INCR", home + "tries"), ("PUBLISH", it, "sold"))))
 messages = [("PUBLISH", channel, "sold")] * 58
-ann.send(chain_of(("DEBIT", home + "gold", 1), *additions, *messages, ("INCR", market + "gold")))
+# It has more words than one command may.
+ann = Client(PORT)
+ann.many([("SESSION", "BEGIN"), ("MULTI", "CHAIN"), ("DEBIT", home + "gold", 1), *additions, *messages, ("INCR", market + "gold")])
+ann.send(("EXEC",))
 if not until(lambda: watcher("GET", home + "gold") == b"999", 20, 0.005):
     no_scene("the chain did not begin")
 long = ["*" + "?" * 500 + letter for letter in "bcdefghijklmnop"]

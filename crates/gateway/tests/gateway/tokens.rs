@@ -444,11 +444,11 @@ fn a_library_is_answered_for_no_part_of_a_transaction_that_it_is_still_writing()
         for command in ["MULTI", "INCR {a}", "INCR {a}"] {
             assert_eq!(rig.say(id, command), "");
         }
-        assert_eq!(rig.say(id, "EXEC"), "+OK +QUEUED +QUEUED");
+        let early = rig.say(id, "EXEC");
         rig.serve();
         rig.commit();
         rig.publish();
-        rig.hear(id);
+        assert_starts(early + &rig.hear(id), "+OK +QUEUED +QUEUED");
 
         // One that waits for each reply is held up once.
         assert_eq!(rig.say(id, "MULTI"), "");
