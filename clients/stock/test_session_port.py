@@ -49,7 +49,7 @@ class Resenders(unittest.TestCase):
                 proxy = Proxy(self, cluster.port)
                 call = connect(self, library, proxy.port)
                 self.assertEqual(call("SESSION BEGIN"), ["OK"])
-                proxy.cuts_after = b"-INSUFFICIENT"
+                proxy.cuts_after, proxy.cut_awaits = b"-INSUFFICIENT", b"INCRBY"
                 # The pop keeps the credit from running on the first connection.
                 replies = call("DEBIT gold:{b} 30", "BLPOP nothing 0", "INCRBY gold:{a} 30")
                 self.assertEqual(codes(replies), ["-INSUFFICIENT", "-NOSESSION", "-NOSESSION"])
