@@ -102,6 +102,8 @@ pub struct Conversation {
     pub has_written_with_token: bool,
     /// No later `EXEC` can then belong to a `MULTI` that went on another connection.
     pub has_sent_multi_or_exec: bool,
+    /// Its last command is the `EXEC` of a watched transaction, on the session port.
+    pub is_at_watched_exec: bool,
     /// Set from when the gateway begins to stop until this connection is over.
     pub stopping: Option<Box<Stopping>>,
     /// In a stop: when its plain commands must have ended, even once it takes no more.
@@ -160,6 +162,7 @@ impl Conversation {
             has_written_without_token: false,
             has_written_with_token: false,
             has_sent_multi_or_exec: false,
+            is_at_watched_exec: false,
             stopping: None,
             stop_cutoff: Time(u64::MAX),
             is_over: false,
@@ -216,6 +219,7 @@ impl Conversation {
     pub fn dispatch(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Result<Step, Refusal> {
         let Some((name, rest)) = args.split_first() else { return Ok(Step::Taken) };
         let verb = Verb::named(name);
+        self.is_at_watched_exec = false;
         if self.is_opening {
             self.note_opening(verb, args);
         }

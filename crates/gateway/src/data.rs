@@ -485,6 +485,7 @@ impl Conversation {
     }
 
     fn exec(&mut self, turn: &mut Turn) -> Result<Step, Refusal> {
+        self.is_at_watched_exec = self.transaction.as_ref().is_some_and(|it| it.watched.is_some());
         self.require_session_if(self.transaction.as_ref().is_some_and(|it| it.has_write))?;
         if let Some(outcome) = self.hold_data(turn, true) {
             return outcome;

@@ -11,10 +11,10 @@ use crate::libraries::Dismissal;
 use crate::pause::Input;
 
 /// A pool that finds the spare error drops the connection unseen. Any other reader comes to the
-/// second line, which begins with no type of RESP's.
+/// second line, which begins with no type of RESP's. That one may be raised for a whole pipeline.
 const INVALID_REPLY: &[u8] =
     b"-HALTED not executed, because an earlier command failed; reconnect\r\n\
-      HALTED not executed, because an earlier command failed; reconnect\r\n";
+      HALTED by an earlier failure; if this was a pipeline, its start may have run\r\n";
 
 impl Connection {
     /// Call it after each turn of a halted connection.
@@ -39,10 +39,12 @@ impl Connection {
             && conversation.blocked.is_none();
         // On another connection, the next commands would run without these.
         let is_guarded = match way {
-            // These libraries raise the error of a `WATCH`, and then never send `UNWATCH`.
+            // These libraries raise the error of a `WATCH`, and then never send `UNWATCH`. After the
+            // error of an `EXEC` they do send it, and would raise its error in place of that one.
             Dismissal::InvalidReply => {
                 let committed = conversation.session.as_ref().map_or(0, Session::committed);
                 conversation.watched.as_ref().is_some_and(|it| it.is_confirmed(committed))
+                    || conversation.is_at_watched_exec
                     || conversation.refused_setups.has_any_but_watch()
             }
             Dismissal::Disconnect => {

@@ -53,6 +53,10 @@ impl Checker {
                 rest.get(1..).filter(|_| carries(word)).unwrap_or_default()
             }
             [name, ..] if is_chain_word(name) => args,
+            [name, kind] if is_chain_word(kind) && Verb::named(name) == Some(Verb::Multi) => {
+                self.check_implied("chain", b"")?;
+                return self.check_within(args, &budget).map(drop);
+            }
             _ => return self.check_within(args, &budget).map(drop),
         };
         let Some(kind) = command.first().filter(|word| is_whole_word(word)) else {

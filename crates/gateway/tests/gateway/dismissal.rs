@@ -81,6 +81,22 @@ fn it_waits_for_the_end_of_a_transaction_or_a_watch() {
 }
 
 #[test]
+fn it_waits_for_the_unwatch_that_follows_a_watched_transactions_error() {
+    for (next, reply) in [("UNWATCH", "+OK"), ("GET {a}", "-HALTED")] {
+        let (mut rig, id) = connect("redis-py");
+        rig.send(id, "WATCH {a}");
+        rig.serve();
+        rig.commit();
+        rig.publish();
+        assert_eq!(halt(&mut rig, id, "MULTI; INCR {a}; EXEC"), ":1 +OK +QUEUED -INDOUBT");
+        assert_eq!(rig.say_codes(id, next), format!("{reply} {INVALID}"));
+    }
+    let (mut rig, id) = connect("redis-py");
+    let codes = halt(&mut rig, id, "MULTI; INCR {a}; EXEC");
+    assert_eq!(codes, format!("+OK +QUEUED -INDOUBT {INVALID}"));
+}
+
+#[test]
 fn a_failed_watch_holds_only_a_library_that_may_not_have_awaited_it() {
     let (mut rig, id) = connect("redis-py");
     assert_eq!(halt(&mut rig, id, "WATCH {a}"), format!("-INDOUBT {INVALID}"));
