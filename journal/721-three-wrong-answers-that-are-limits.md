@@ -63,6 +63,19 @@ The scene in which a client skips a senior that has just died is simpler: the ju
 
 So the argument is exact for a client with a neighbour, and for a senior that dies. A server that logged every listing could refuse a lone client. That is one more guess by host, and was not built.
 
+## A second reader's verdict
+
+Each variant was run again once, on Valkey 9.1 and on this release.
+
+| Bug | Tidemark | Valkey | Verdict |
+| --- | --- | --- | --- |
+| B149 | The stock is -1 | The stock is -1 | A limit. The two scenes have the same bytes |
+| B140 | The `INCR` ran 10 times | It ran 9 times | A limit. They have the same bytes until the hang-up, and the start has run by then unless the harmless load is refused too |
+| B122 | 0 of 100 keys | 75 of 100 | A limit, with two reservations |
+
+B122's proof needs the lists BCD, ACD and ABD, and its case does not stage clients that hold them. A server that kept A as the senior through its restart would pass that script, and fail a client that listed while A was down.
+So no server is right in every such scene, but another could be right in this one. And our answer is further off than Valkey's, since it misses every key and not one master's.
+
 ## Tests that changed
 
 - B140's expected failure in the gateway now asserts that the fast port slows such a client and refuses nothing.

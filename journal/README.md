@@ -305,6 +305,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 700 | [A chain is one command](700-a-chain-is-one-command.md) |
 | 770 | [Two kinds of verdict in the bugs' cases](770-two-kinds-of-verdict.md) |
 | 780 | [Is the new CI as strict as the old?](780-ci-checked.md) |
+| 781 | [The session port, waits and chains, checked with real libraries](781-ports-and-chains-checked.md) |
 | 635 | [Telling a damaged shard from an old one](635-damaged-or-old.md) |
 | 740 | [A full worker](740-a-full-worker.md) |
 | 741 | [A stop that no leader sees](741-a-stop-that-no-leader-sees.md) |
@@ -642,6 +643,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B154 | [An empty disk still erases noted commits, if the refusal began without etcd](bug-B154-empty-disk-erases-commits-noted-without-etcd.md) |
 | B155 | [An old etcd from after the histories parted erases the commits of a node that is off](bug-B155-etcd-from-after-the-parting-erases-notes.md) |
 | B156 | [A stop that begins seconds later still cuts a slow pipeline](bug-B156-later-stop-cuts-a-slow-pipeline.md) |
+| B200 | [redis-py calls a watched transaction that ran "not executed"](bug-B200-spare-halted-hides-indoubt.md) |
 | B149 | [A restart parts a transaction from its watch on a gateway's ports](bug-B149-restart-parts-a-watch-at-a-gateway.md) |
 | B180 | [A cluster that refuses every write for memory is `healthy`](bug-B180-full-cluster-is-healthy.md) |
 | B151 | [A clean stop cuts a slow pipeline, and it runs twice](bug-B151-clean-stop-cuts-a-slow-pipeline.md) |
@@ -689,6 +691,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | C30 | [`import` sends the source's password in the clear, if a replica of a TLS master is named by its Unix socket](bug-C30-import-sends-password-in-the-clear.md) |
 | C31 | [`import` sends the source's password in the clear to a TLS master, if the replica hides its settings](bug-C31-import-sends-password-if-config-is-hidden.md) |
 | C32 | [`up` serves protected data to anyone if it is run again without its password](bug-C32-up-again-drops-its-protection.md) |
+| C36 | [A user with `-chain` can still queue a chain](bug-C36-queued-chain-passes-the-rule.md) |
 | D1a | [Some shards were never compacted](bug-D1a-shards-never-compacted.md) |
 | D1b | [A copy that stalled at times missed every snapshot, and filled its disk](bug-D1b-stalling-copy-never-compacted.md) |
 | D1c | [Every rollback abandoned a snapshot](bug-D1c-rollback-abandons-snapshot.md) |
@@ -879,6 +882,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | D200 | [`restore --shards` closes another cluster that missed the roll call](bug-D200-restore-closes-another-cluster.md) |
 | D202 | [A lost store is not written again if the other nodes' names resolve late](bug-D202-lost-store-and-late-names.md) |
 | D215 | [After one stall, a default pool on the session port is halted for ever](bug-D215-default-pool-stays-halted.md) |
+| D255 | [A subscriber that takes a connection whose halt has ended fails for ever](bug-D255-subscriber-takes-a-dismissed-connection.md) |
+| D256 | [node-redis stays halted while its commands are long](bug-D256-node-redis-with-long-commands-stays-halted.md) |
+| D257 | [node-redis stays halted after a failed `WATCH`](bug-D257-node-redis-stays-halted-after-a-failed-watch.md) |
 | D207 | [A lost store is not written again if the other nodes' names were stale](bug-D207-lost-store-and-stale-names.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |

@@ -37,4 +37,7 @@ and one worker would bound all of a host's GLIDE clients however large the clust
 One way round step 4 is to answer each write with `ASK`, since GLIDE resends only once every part is answered. That gives up the second premise, and doubles every write's round trips.
 Valkey 9.1 has the same flaw: of 20 increments between `MULTI` and `DISCARD` in such batches, 12 ran.
 
-**Test.** `A122_glide_scatters_a_chain_and_credits_without_the_debit.py` in `tests/bugs/cases`. Its `--limit` variant sends the old form.
+**Checked by a second reader.** The argument holds. With `--valkey`, 20 aborted transactions paid 480 gold, and nothing with a route. With `--limit`, 20 refused chains paid 600.
+That variant first showed nothing, because of where its seller lived, and now has another seller.
+
+**Test.** `A122_glide_scatters_a_chain_and_credits_without_the_debit.py` in `tests/bugs/cases`. Its `--limit` variant sends the old form, and `--valkey` does so to Valkey.

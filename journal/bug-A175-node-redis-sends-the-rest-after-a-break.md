@@ -8,7 +8,10 @@ This is a [limit](../docs/contract.md#limits-that-no-fix-can-remove). It was fou
 - **Cause:** node-redis repeats nothing, but it keeps what it has not yet written, and sends that when it has reconnected. The new connection has the same bytes as a program that only credits.
 
 **Why it is a limit.** The first connection delivers no write, so no reply to it can help, and the second is that of a harmless program. The same script makes the same 30 gold on Valkey 9.1.
-A server could only refuse all of node-redis's writes, as it does [ioredis's](710-refusing-libraries-that-resend.md). That would break every default node-redis program on the session port, for a scene that needs more calls at once than a socket takes.
+A server could only refuse all of node-redis's writes, as it does [ioredis's](710-refusing-libraries-that-resend.md). That would break every default node-redis program on the session port.
+
+**Checked by a second reader.** The argument holds, and the script made 30 gold on both servers. But the scene needs no long pipeline, as this entry first said.
+A debit, and a credit that is called before node-redis has noticed the break, are enough: that credit ran in 2 of 2 tries on each server, and in none with the advice.
 
 **The advice.** With `disableOfflineQueue: true`, a break fails every call that has been made.
 
