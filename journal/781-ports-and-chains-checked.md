@@ -29,13 +29,14 @@ With `disableClientInfo`, ioredis escaped `NOSESSION` in two ways: 6.2 with `rea
 | `CHAIN` between a write and reads of its keys, on a gateway's five ports and a worker's two | They kept their order. It was not redirected, even after `TIDEMARK REDIRECT` |
 | `CHAIN` from the cluster client of each library, and 16 other odd or malformed ones | Each sound one ran once, and the rest got an error |
 | `CHAIN` from redis-py on four ports, with the coordinator paused for 8 s | Each got an error, and ran once |
+| `CHAIN` from eight Python clients, while one and then two of four machines were lost | None of 14,818 confirmed chains was lost, none ran twice or after a refusal, and the gold added up |
 | `MULTI CHAIN` and a token's `EXEC` without `SESSION BEGIN` | Refused, and no step on that connection ran |
 | 14 users' rules on keys, channels, commands and categories, against each form of chain | As before the change, but for C36 |
 | 19,150 random chains of simple steps on three keys, among 32,672 rival writes of any kind and killed workers | 4,894 ran whole, the rest were refused, and the gold added up |
 | Waits with no token on those seven ports, in a script, after a token's chain and after `RESET` | As the contract says |
 
 A `CHAIN` after `WATCH` runs unguarded, like any single command, where `MULTI CHAIN` is refused.
-Not tried: Lettuce, go-redis and Jedis, TLS, and chains through the loss of a machine.
+Not tried: Lettuce, go-redis, Jedis and TLS.
 
 ## Tests that changed
 
