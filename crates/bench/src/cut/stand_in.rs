@@ -123,6 +123,7 @@ impl StandIn {
             }
             CoordinatorToNode::Noted
             | CoordinatorToNode::Survey(_)
+            | CoordinatorToNode::Census(_)
             | CoordinatorToNode::KeepRoomFor(_)
             | CoordinatorToNode::OthersMayLog(_)
             | CoordinatorToNode::ProbeLost(_)
