@@ -306,6 +306,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 770 | [Two kinds of verdict in the bugs' cases](770-two-kinds-of-verdict.md) |
 | 780 | [Is the new CI as strict as the old?](780-ci-checked.md) |
 | 781 | [The session port, waits and chains, checked with real libraries](781-ports-and-chains-checked.md) |
+| 782 | [Stops with no leader and old disks, checked on real processes](782-stops-and-old-disks-checked.md) |
 | 635 | [Telling a damaged shard from an old one](635-damaged-or-old.md) |
 | 740 | [A full worker](740-a-full-worker.md) |
 | 741 | [A stop that no leader sees](741-a-stop-that-no-leader-sees.md) |
@@ -885,6 +886,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D255 | [A subscriber that takes a connection whose halt has ended fails for ever](bug-D255-subscriber-takes-a-dismissed-connection.md) |
 | D256 | [node-redis stays halted while its commands are long](bug-D256-node-redis-with-long-commands-stays-halted.md) |
 | D257 | [node-redis stays halted after a failed `WATCH`](bug-D257-node-redis-stays-halted-after-a-failed-watch.md) |
+| D265 | [Saved reports commit what an old disk lacks](bug-D265-saved-reports-outrun-an-old-disk.md) |
 | D207 | [A lost store is not written again if the other nodes' names were stale](bug-D207-lost-store-and-stale-names.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |
