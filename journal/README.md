@@ -307,6 +307,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 780 | [Is the new CI as strict as the old?](780-ci-checked.md) |
 | 781 | [The session port, waits and chains, checked with real libraries](781-ports-and-chains-checked.md) |
 | 782 | [Stops with no leader and old disks, checked on real processes](782-stops-and-old-disks-checked.md) |
+| 789 | [Stories that held by the luck of one seed](789-stories-after-a-shift-of-seeds.md) |
+| 785 | [Which copies the writes wait for](785-which-copies-writes-wait-for.md) |
 | 635 | [Telling a damaged shard from an old one](635-damaged-or-old.md) |
 | 740 | [A full worker](740-a-full-worker.md) |
 | 741 | [A stop that no leader sees](741-a-stop-that-no-leader-sees.md) |

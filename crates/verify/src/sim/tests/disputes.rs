@@ -380,10 +380,13 @@ fn a_note_stops_a_leader_whose_own_witnesses_have_lost_theirs() {
                 disk.dir("").remove(&name).unwrap();
             }
         }
+        // Otherwise the next loss of power may bring the files back.
+        disk.dir("").sync_dir().unwrap();
         let store = before[0].1.clone();
         before.into_iter().enumerate().take(2).for_each(|(host, it)| put_back(world, host, it));
         assert!(claims_with(None, world, store, 2));
         play(world, 3000);
+        assert!(record_on(world, 2).is_none());
         world.boot(2);
         !does_with(bug, world, 3000, DISPUTE)
     });
