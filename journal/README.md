@@ -1029,6 +1029,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | E169 | [A chain is refused because its debit's key has under a second left](bug-E169-chain-refused-for-debits-short-deadline.md) |
 | E170 | [A write that names many keys of busy chains starves](bug-E170-write-of-many-keys-starves-beside-chains.md) |
 | E245 | [Chains that wait behind a write slow the chains that it waits for](bug-E245-waiting-chains-slow-those-they-wait-for.md) |
+| E260 | [A copy whose disk has stalled lags for as long as writes saturate the disks](bug-E260-stalled-copy-lags-under-saturating-writes.md) |
 | E172 | [`import --config` fails while the first node is paused](bug-E172-import-fails-while-first-node-is-paused.md) |
 | E173 | [`import` takes its own hash for another writer's once a field expires](bug-E173-import-blames-another-for-expiring-field.md) |
 | E174 | [restore --shards leaves out the backup's functions and scripts when no other shard has them](bug-E174-restoring-some-shards-leaves-out-backups-only.md) |

@@ -422,6 +422,7 @@ impl Connection {
     fn take_input(&mut self, bytes: usize) {
         self.input.take(bytes);
         self.deadlines.take(bytes);
+        self.sightings.awaited_since = None;
     }
 
     #[inline]

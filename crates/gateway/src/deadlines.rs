@@ -8,6 +8,7 @@
 //!
 //! [`Conversation::step_end`] applies it. A command that is asked to wait, such as `SESSION WAIT`,
 //! sets its own limit, and takes the lesser of that and [`Conversation::last_moment`].
+//! A write's first step begins with its wait for a hang-up, if there has been a [gap](crate::gaps).
 //! A command that waits for data is held to the rule in each of its [looks](super::blocking).
 //!
 //! One note is kept for each millisecond in which input arrived, and none for each command.

@@ -85,7 +85,8 @@ impl Turn<'_> {
     pub fn hold(&self, may_write: bool, too_late: Refusal) -> Option<Result<Step, Refusal>> {
         match may_write {
             true if self.may_be_given_up => Some(Err(Refusal::TooLate)),
-            true if self.awaits_hang_up => Some(Ok(Step::Soon)),
+            true if self.awaits_hang_up && self.now.time < self.deadline => Some(Ok(Step::Soon)),
+            true if self.awaits_hang_up => Some(Err(too_late)),
             _ => self.without_view(too_late),
         }
     }

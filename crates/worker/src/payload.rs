@@ -15,6 +15,11 @@ pub fn pack<T>(
     (effects, result)
 }
 
+/// The payload of these receipts alone.
+pub fn pack_receipts(receipts: Vec<u8>) -> Vec<u8> {
+    pack(Vec::new(), |out| *out = receipts).0
+}
+
 pub fn unpack(payload: &[u8]) -> Option<(&[u8], &[u8])> {
     let (both, receipts_bytes) = payload.split_last_chunk()?;
     let start =

@@ -41,6 +41,8 @@ pub struct Sightings {
     read_out_after: Poll,
     /// Until when its writes then wait for a hang-up.
     pub awaited_until: Time,
+    /// When the next command began that wait, which counts towards its time.
+    pub awaited_since: Option<Time>,
     /// When a patient client was last known to be there, or was owed nothing.
     pub seen_at: Time,
     /// When a pause was found to have left that too long ago.

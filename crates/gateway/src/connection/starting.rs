@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidemark_dpr::probe::planted;
+
 use super::Connection;
 use crate::data::Run;
 use crate::deadlines::with_grace;
@@ -80,8 +82,9 @@ impl Connection {
         };
         turn.is_overdue = due <= turn.now.time;
         turn.may_be_given_up = self.conversation.may_be_given_up(due);
+        let began = self.sightings.awaited_since.take().unwrap_or(turn.now.time);
         turn.deadline = match turn.core.view() {
-            Some(_) => with_grace(due, turn.now.time, turn.config.op_timeout),
+            Some(_) => with_grace(due, began, turn.config.op_timeout),
             None => due,
         };
         let is_stranger = self.conversation.is_stranger();
@@ -101,7 +104,11 @@ impl Connection {
                 self.parked_until = Some(turn.deadline.min(turn.now.time + CONFIRM_POLL));
             }
             Some(Step::NeedsView) => self.parked_until = Some(turn.deadline),
-            Some(Step::Soon) => self.parked_until = Some(turn.now.time + CONFIRM_POLL),
+            Some(Step::Soon) => {
+                let counts = turn.awaits_hang_up && !planted("start afresh after a hang-up's wait");
+                self.sightings.awaited_since = counts.then_some(began);
+                self.parked_until = Some(turn.now.time + CONFIRM_POLL);
+            }
             Some(Step::Later) => {}
             Some(Step::Taken) => {
                 self.take_command();

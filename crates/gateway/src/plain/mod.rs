@@ -76,11 +76,8 @@ impl Conversation {
                 return Ok(Step::Taken);
             }
         }
-        if is_write && turn.may_be_given_up {
-            return Err(self.of_attempt(Refusal::TooLate, is_write));
-        }
-        if is_write && turn.awaits_hang_up {
-            return Ok(Step::Soon);
+        if is_write && let Some(outcome) = turn.hold(true, Refusal::NotRun) {
+            return outcome.map_err(|refusal| self.of_attempt(refusal, true));
         }
         if is_write && must_write_wait {
             return Ok(Step::Later);

@@ -1,7 +1,7 @@
-//! How a copy that has been left behind is helped to catch up.
+//! How a copy is helped to catch up, if it is new, has been away, or has been left behind.
 //!
 //! Commits go at the pace of the fastest copies. Under a load that saturates those, an equally fast
-//! copy could never make up for its refill. So large writes wait for it, but only for a bounded time,
+//! copy could never make up for what it lacks. So large writes wait for it, but only for a bounded time,
 //! and never for a slower disk.
 //!
 //! The log still grows meanwhile, by small writes, chains' steps and writes near their deadlines. So more
@@ -24,7 +24,8 @@ const LARGE_WRITES_A_WINDOW: u64 = 8192;
 /// So many times the usual blocks are kept for such a copy. Its worker's own budget may allow fewer.
 const RETAINED_FACTOR: u64 = 8;
 
-/// It lasts from when a copy is left behind until that has kept up by itself for [`FORGIVE_AFTER`].
+/// It begins when a copy is left behind, or opens a stream without all that is committed. It lasts
+/// until that copy has kept up by itself for [`FORGIVE_AFTER`].
 #[derive(Clone, Copy)]
 pub(super) struct CatchUp {
     waited: Duration,
@@ -66,7 +67,7 @@ impl Writer {
         copy.is_outrun(self.tip(), &self.limits, self.now) && self.can_catch_up(copy)
     }
 
-    /// Whether it has been left behind, works about as fast as the others, and has time left.
+    /// Whether it is catching up, works about as fast as the others, and has time left.
     fn can_catch_up(&self, copy: &Follower) -> bool {
         let is_faster =
             |it: &Follower| LEAST_SPEED_SHARE * it.speed.bytes_per_s() > copy.speed.bytes_per_s();

@@ -374,6 +374,11 @@ impl Follower {
                 let mut stream = Box::new(Stream::new(found, retained.committed(), now));
                 stream.is_on_hold = self.trouble.is_some() && self.is_unwritable();
                 self.link = Link::Open { id, stream, probe_after: now + PROBE_EVERY };
+                if self.synced_offset() < retained.committed().offset
+                    && !planted("help only a copy that was left behind")
+                {
+                    self.catch_up.get_or_insert(CatchUp::new(now));
+                }
                 false
             }
             Link::Open { stream, .. } if stream.found == found => {

@@ -10,7 +10,7 @@ use tidemark_store::SnapshotCursor;
 use super::pace::{BLOCKED_RETRY, Pace};
 use crate::Tuning;
 use crate::context::{Context, Timer};
-use crate::payload::pack;
+use crate::payload::{pack, pack_receipts};
 use crate::shard::Shard;
 
 /// The pace while a copy is missing, or writes wait for space.
@@ -176,23 +176,29 @@ impl Snapshot {
     /// Reads a little more. Returns whether that was the end.
     fn read(&mut self, shard: &mut Shard, tuning: &Tuning, now: Time) -> bool {
         let budget = tuning.snapshot_step_bytes;
-        let (chunk, is_done) = if let Some(cursor) = &mut self.receipts {
-            pack(Vec::new(), |out| shard.receipts.snapshot_step(cursor, out, budget))
-        } else {
-            if self.chunk.is_empty() {
-                self.chunk.reserve(tuning.snapshot_chunk_bytes + 2 * budget);
-            }
-            if shard.store.snapshot_step(&mut self.keys, &mut self.chunk, budget) {
-                self.receipts = Some(ReceiptsCursor::default());
-            } else if self.chunk.len() < tuning.snapshot_chunk_bytes {
-                self.hash.follow(&self.chunk);
-                return false;
-            }
-            pack(std::mem::take(&mut self.chunk), |_| false)
+        if self.chunk.is_empty() {
+            self.chunk.reserve(tuning.snapshot_chunk_bytes + 2 * budget);
+        }
+        let has_receipts = self.receipts.is_some();
+        let ends_part = match &mut self.receipts {
+            Some(cursor) => shard.receipts.snapshot_step(cursor, &mut self.chunk, budget),
+            None => shard.store.snapshot_step(&mut self.keys, &mut self.chunk, budget),
         };
+        // A chunk takes whole sectors of the disk and of its copy's window, however little it holds.
+        let is_full = self.chunk.len() >= tuning.snapshot_chunk_bytes
+            || (has_receipts && planted("send each step of receipts alone"));
+        if !ends_part && !is_full {
+            self.hash.follow(&self.chunk);
+            return false;
+        }
+        let bytes = std::mem::take(&mut self.chunk);
+        let chunk = if has_receipts { pack_receipts(bytes) } else { pack(bytes, |_| ()).0 };
         if !chunk.is_empty() {
             shard.writer.snapshot_chunk(self.to, self.hash.finish(chunk), now);
         }
-        is_done
+        if ends_part && !has_receipts {
+            self.receipts = Some(ReceiptsCursor::default());
+        }
+        ends_part && has_receipts
     }
 }

@@ -1,9 +1,10 @@
-//! A story of the durable port that random runs seldom tell.
+//! Stories of the durable port that random runs seldom tell.
 
 use tidemark_dpr::ShardId;
 use tidemark_gateway::{Port, Ports};
 use tidemark_proto::Trust;
 
+use super::long_jobs::guards_against;
 use super::*;
 use crate::history::{Action, OpId, Workload};
 use crate::sim::env::{GATEWAY_PORT, PLAYER_HOSTS};
@@ -67,4 +68,33 @@ fn the_replies_behind_a_command_that_a_rollback_took_are_discarded() {
     let is_caught =
         |seed| probe::observe(bug, || debit_and_read_through_a_rollback(seed).is_err()).0;
     assert!(!cfg!(debug_assertions) || (0..5).any(is_caught), "the bug goes unnoticed");
+}
+
+/// After each pause the write waits for a hang-up, and in the end for a stalled disk.
+/// The second pause leaves it overdue, but is too short for its client to have given it up.
+fn write_through_two_pauses(seed: u64) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 1, 1, 1, |shape| {
+        (shape.op_timeout, shape.max_latency_us) = (Duration::from_millis(800), 100);
+    });
+    let (_, writes) = on_a_new_wallet(&world.env.history.workload, ShardId(0));
+    let gateway = world.processes().find(|it| it.role == Role::Gateway).unwrap().me.pid;
+    world.pause(gateway, world.env.now + Duration::from_millis(800));
+    play(world, 790);
+    send(world, 0, Port::Durable, &writes[..1]);
+    play(world, 30);
+    world.pause(gateway, world.env.now + Duration::from_millis(1020));
+    world.env.machines[0].disk_stalled_until = world.env.now + Duration::from_millis(1600);
+    play(world, 1500);
+    note_fault(world, "the gateway's pauses");
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).map(drop)
+}
+
+#[test]
+fn a_write_that_waits_for_a_hang_up_is_answered_in_time() {
+    guards_against("start afresh after a hang-up's wait", |seed| {
+        // A simulated gateway panics if a reply is late.
+        let ending = std::panic::catch_unwind(|| write_through_two_pauses(seed));
+        ending.map_err(|_| "a reply was late".to_owned())?
+    });
 }

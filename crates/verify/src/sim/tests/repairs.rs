@@ -213,6 +213,79 @@ fn a_copy_that_is_catching_up_is_not_left_behind_again_by_writes_that_cannot_wai
     });
 }
 
+/// The writes saturate disks that are alike, and every block is kept, so a copy that `misses` some
+/// time's worth is never left behind. A shard can move to it only once it holds what is committed.
+fn lag_under_writes(seed: u64, misses: fn(&mut World, Duration)) -> Result<(), String> {
+    let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
+        (shape.settings.shards, shape.roaming) = (1, 1);
+        (shape.max_disk_us, shape.max_latency_us, shape.max_store_us) = (400, 100, 400);
+        shape.retune = |_| Tuning {
+            checkpoint: Duration::from_millis(5),
+            log: Limits { log_window_bytes: 8192, piece_bytes: 200, ..Limits::default() },
+            ..Tuning::default()
+        };
+    });
+    world.env.machines.iter_mut().for_each(|it| it.disk_delay = Duration::from_millis(20));
+    allow_rollbacks(world);
+    misses(world, Duration::from_secs(12));
+    play(world, 13_000);
+    let catches_up = (0..500).any(|_| {
+        play(world, 20);
+        let state = status(world).shards[0].state.as_ref();
+        state.is_some_and(|it| it.holders.contains(&NodeId(2)))
+    });
+    if !catches_up {
+        return Err("the copy still lags after ten seconds".into());
+    }
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world).map(drop)
+}
+
+#[test]
+fn a_copy_that_has_been_away_catches_up_while_the_writes_go_on() {
+    guards_against("help only a copy that was left behind", |seed| {
+        lag_under_writes(seed, |world, time| world.kill(worker_on(world, 2), true, time))
+    });
+}
+
+#[test]
+#[should_panic(expected = "open bug E260: the copy still lags")]
+fn a_copy_whose_disk_has_stalled_catches_up_while_the_writes_go_on() {
+    let stall = |world: &mut World, time| {
+        world.env.machines[2].disk_stalled_until = world.env.now + time;
+    };
+    for seed in 0..3 {
+        lag_under_writes(seed, stall).unwrap_or_else(|why| panic!("open bug E260: {why}"));
+    }
+}
+
+/// The window takes one chunk at a time, and a step reads about one receipt.
+#[test]
+fn a_refill_sends_its_receipts_in_full_chunks() {
+    guards_against("send each step of receipts alone", |seed| {
+        let world = &mut cluster_with(seed, 4, 2, 1, |shape| {
+            (shape.settings.shards, shape.roaming, shape.has_late_attempts) = (1, 1, true);
+            shape.extras.has_chains = true;
+            (shape.max_disk_us, shape.max_latency_us, shape.max_store_us) = (400, 100, 400);
+            shape.retune = |_| Tuning {
+                snapshot_step_bytes: 64,
+                snapshot_chunk_bytes: 8192,
+                min_log_bytes: 50_000,
+                log: Limits { snapshot_window_bytes: 4096, ..Limits::default() },
+                ..Tuning::default()
+            };
+        });
+        play(world, 5000);
+        let placement = status(world).shards[0].placement.clone();
+        let spare = (0..4).find(|&it| !placement.copies.contains(&NodeId(it))).unwrap();
+        world.env.machines[usize::from(spare)].disk_delay = Duration::from_millis(120);
+        world.env.draining = placement.copies.iter().copied().find(|&it| it != placement.owner);
+        await_health(world)?;
+        world.env.machines[usize::from(spare)].disk_delay = Duration::ZERO;
+        finish(world).map(drop)
+    });
+}
+
 #[test]
 fn a_node_whose_disk_stays_full_is_tried_ever_less_often_and_is_used_again_once_mended() {
     let world = &mut cluster_with(0, 4, 2, 1, |shape| {
