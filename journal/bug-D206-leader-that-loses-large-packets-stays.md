@@ -9,3 +9,7 @@
 - **A fix that was undone:** give way whenever most probes are lost. That caused [D203](bug-D203-leader-gives-way-to-nobody.md), which stops every shard. The leader must first learn that a standby's probes do arrive.
 
 **Test.** The story `a_leader_whose_zone_loses_large_packets_gives_way_though_every_report_is_small`.
+
+**With relays too.** A story of the same fault with relays passed only by its first seed, and failed in 42 to 47 of 60. It was there to guard the probing of coordinators beside relays, which it did by asking that the leader give way.
+It now asks that the leader find itself cut off, pauses one that stays as the other stories do, and keeps all its other demands. That held in 8 of 8 seeds, and failed in all 8 with the probing taken out.
+That the leader gives way by itself is left to the expected failure above, whose odd seeds have relays.

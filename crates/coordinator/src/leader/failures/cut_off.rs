@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_dpr::probe::planted;
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{CopyState, WorkerId};
 
@@ -66,6 +66,9 @@ impl CutOffs {
         let timeout = MIN_TIMEOUT.max(cx.view.settings.lease * TIMEOUT_LEASES);
         self.review_hosts(cx, now, timeout);
         self.review_probes(cx, now, timeout);
+        if self.is_leader_cut_off {
+            reached("coordinator: finds that it is cut off");
+        }
     }
 
     fn review_probes(&mut self, cx: &mut Context, now: Time, timeout: Duration) {

@@ -187,12 +187,16 @@ fn a_leader_whose_zone_loses_large_packets_gives_way_though_every_machine_keeps_
     });
 }
 
-/// Its own worker times a relay in the same zone, and so finds nothing wrong.
+/// Its own worker times a relay in the same zone, and so finds nothing wrong. Whether it then gives way is D206.
 #[test]
-fn with_relays_a_leader_whose_zone_loses_large_packets_gives_way() {
+fn with_relays_a_leader_finds_that_its_zone_loses_large_packets_and_the_others_take_over() {
     guards_in_some_seed("probe only relays", |seed| {
         let world = &mut in_zones(2 * seed + 1, 6, THREE_ZONES);
         let inside = narrow_the_leaders_uplink(world);
+        within(world, 25_000, "the leader knows", |_| {
+            probe::times_reached("coordinator: finds that it is cut off") > 0
+        })?;
+        await_leader_outside(world, &inside)?;
         let is_outside = |node: NodeId| !inside.contains(&node.0.into());
         within(world, 25_000, "the other zones lead and serve", |world| {
             let is_served = |it: &ShardStatus| it.serves() && is_outside(it.placement.owner);
