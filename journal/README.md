@@ -325,6 +325,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 750 | [A figure is true, or it is left out](750-true-figures.md) |
 | 751 | [One verdict on health, and `/ready`](751-one-verdict-on-health.md) |
 | 721 | [Three wrong answers that are limits](721-three-wrong-answers-that-are-limits.md) |
+| 790 | [The main job while machines are killed, after the contract's changes](790-the-main-job-while-machines-are-killed.md) |
 | 791 | [A CI in phases, which judges the machine apart from the product](791-a-ci-in-phases.md) |
 
 ## Bugs
