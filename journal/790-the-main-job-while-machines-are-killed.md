@@ -21,3 +21,18 @@ Each run had 8 s of calm, and then 35 s in which node 3 got `kill -9` and was st
 
 Calm traffic shows no cost, and neither build is inside 1 ms. Under kills the new build's commit p99 was higher in both comparable rounds, which is too few to call a cost.
 The slowest replies outlast the restart, so they mix the failover with the return.
+
+## Against 3dcb6e1e
+
+Five more rounds in turn, with 15 s of calm after 7.5 s of warm-up. b3ec717f then had the same two kills, and no answer was wrong. It always ran second.
+
+| Round | Withheld by the host, s | 3dcb6e1e: reply p99, p99.9 in ms | b3ec717f | Its slowest reply under kills, s | Sessions that lost an operation |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 19, 41 | 12, 30 | 199, 377 | 11.8 | 1,776 |
+| 2 | 36, 41 | 2,048, 2,916 | 1,655, 2,048 | 9.6 | 153 |
+| 3 | 0.2, 0.5 | 1.20, 8.3 | 100, 172 | 5.9 | 0 |
+| 4 | 0.3, 0.8 | 1.42, 3.2 | 2.24, 48 | 5.2 | 12,185 |
+| 5 | 0.1, 0.3 | 1.36, 2.2 | 1.98, 31 | 6.0 | 0 |
+
+The tail is worse in all three quiet rounds. In round 3 it climbed for eight seconds and then cleared, as a queue at one worker would.
+On another machine, ba0956fe and 6650b2e1 had a p99 of 1.2 to 2.3 ms and a p99.9 of 2.4 to 13 in five rounds each. That points at the commits after 6650b2e1, but neither end was there as a control. Compare 79861336 next.

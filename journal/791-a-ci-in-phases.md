@@ -22,7 +22,7 @@ The three failures that we saw in such spells came with 75 to 86% lost, and one 
 - That the libraries' interpreter would be found on the `PATH`. The shell had remembered the system's.
 - That a stale mark should fail the run. Any case on real processes can hold by chance, so it is now only reported.
 
-**Every run so far.** All but the last ran beside up to nine builds, which take memory and cores in bursts. The load average was 80 to 400.
+**Every run so far.** All but the last two ran beside up to nine builds, which take memory and cores in bursts. The load average was 80 to 400.
 
 | What ran | Result |
 | --- | --- |
@@ -34,5 +34,6 @@ The three failures that we saw in such spells came with 75 to 86% lost, and one 
 | Six timed cases of new fixes, on the build without them | Five failed. The sixth, of E123, guards what held before too |
 | `faults` and `alone` | All 41 passed, with no void try |
 | Everything, on a clean clone of b3ec717f and a quiet machine | 41 minutes: 4 to build, 18 deterministic, 9 for values, 7 for clocks and 3 for the rest. No try was void. One case failed, of [D179](bug-D179-an-etcd-that-is-slow-at-times-stops-commits.md), by a fault of the product that shows by chance. That bug is open again |
+| All but `deterministic`, on a clean clone of 831b3b0a | D191 set no scene. It pauses the source of an import and needs a request to arrive after that, which is a race. It had held three times, and is now listed as one |
 
 **What it costs.** A host that stalls in every try now fails the run, where the old rules passed with no verdict. A stall can still refuse a run through the checks that 780 lists.
