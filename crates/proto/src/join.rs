@@ -27,6 +27,8 @@ pub struct Join {
     pub mark: Option<Edition>,
     /// The epochs of its dead predecessor whose uncommitted versions it has, every one.
     pub tails: Vec<(ClusterId, ShardId, Epoch)>,
+    /// Its predecessors whose last reports are on its disk, which therefore has their blocks too.
+    pub saved: Vec<Incarnation>,
 }
 
 /// Where a node's disk comes from.

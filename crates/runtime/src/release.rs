@@ -11,7 +11,7 @@
 use std::sync::LazyLock;
 
 /// Raised by any change that an older process would misread.
-const PROTOCOL: u16 = 13;
+const PROTOCOL: u16 = 14;
 /// The one before, which is that of 0.3.0, has another layout of reports.
 const SPEAKS_PREVIOUS: bool = false;
 

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D265.
 """Saved reports commit writes that a node's older disk lacks, and its shards then stay out of service.
 
 Promise: P1 (what is committed is kept), for a wait that is answered only after the disk has gone back.

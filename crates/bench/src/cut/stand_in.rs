@@ -86,6 +86,7 @@ impl StandIn {
             seen: None,
             mark: None,
             tails: Vec::new(),
+            saved: Vec::new(),
         }
     }
 

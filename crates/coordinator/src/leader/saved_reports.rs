@@ -14,17 +14,20 @@
 //!
 //! So whatever the original ran later lies above that cut or in another world-line, and no token is told
 //! that it is committed.
+//!
+//! With one copy, a node may also return on an older disk than the one that its reports speak of. So
+//! the leader waits for that node, and passes over reports of operations that its disk does not vouch for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Report, ShardId, Time, Version};
-use tidemark_proto::{SavedReports, WorkerId};
+use tidemark_proto::{Join, SavedReports, ShardReport, WorkerId};
 
 use super::context::Context;
 
-/// How long a new leader waits for a node whose reports no other has, as when no coordinator saw the stop.
+/// How long a new leader waits for a node that alone has its reports, or their blocks.
 const LATE_NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Of the processes on record.
@@ -41,7 +44,25 @@ impl Saved {
 }
 
 fn saved_for(cx: &Context, shard: ShardId) -> Option<&SavedReports> {
-    cx.saved.0.get(&cx.view.layout.owner(shard)).filter(|it| it.applies_to(&cx.view))
+    let saved = cx.saved.0.get(&cx.view.layout.owner(shard))?;
+    let process = saved.last.detour.incarnation;
+    let disowns =
+        |join: &Join| join.member.incarnation != process && !join.saved.contains(&process);
+    let is_disowned = rests_on_one_disk(cx, saved)
+        && join_of(cx, saved).is_some_and(disowns)
+        && !planted("trust saved reports that their disk lacks");
+    (saved.applies_to(&cx.view) && !is_disowned).then_some(saved)
+}
+
+/// Whether they would commit an operation that only their own node's disk has.
+fn rests_on_one_disk(cx: &Context, saved: &SavedReports) -> bool {
+    let is_new =
+        |it: &ShardReport| it.report.needs > it.report.after.max(cx.finder.cut()[it.shard]);
+    cx.view.settings.copies == 1 && saved.last.detour.reports.iter().any(is_new)
+}
+
+fn join_of<'a>(cx: &'a Context, saved: &SavedReports) -> Option<&'a Join> {
+    cx.roster.workers.get(&saved.last.detour.worker)?.join.as_ref()
 }
 
 /// The shard's last version that holds an operation, if its owner has stopped and has saved that.
@@ -55,13 +76,26 @@ pub(super) fn end_of(cx: &Context, shard: ShardId) -> Option<Version> {
 pub(super) fn are_more_awaited(cx: &Context, now: Time, failed: &[(ShardId, &str)]) -> bool {
     let is_awaited = |shard: ShardId| {
         let node = cx.placement(shard).owner;
-        saved_for(cx, shard).is_none()
-            && cx.last_version(shard).is_none()
-            && cx.roster.workers_of(node).all(|it| it.join.is_none())
+        match saved_for(cx, shard) {
+            Some(saved) => {
+                rests_on_one_disk(cx, saved)
+                    && join_of(cx, saved).is_none()
+                    && !planted("wait for no disk to vouch")
+            }
+            None => {
+                cx.last_version(shard).is_none()
+                    && cx.roster.workers_of(node).all(|it| it.join.is_none())
+            }
+        }
+    };
+    // Between a successor's join and its first report, its shards count as neither lost nor restarted.
+    let is_joining = |shard: ShardId| {
+        let owner = cx.roster.workers.get(&cx.view.layout.owner(shard));
+        owner.is_some_and(|it| it.join.is_some() && !it.has_answered)
     };
     now - cx.since < LATE_NODE_TIMEOUT
         && failed.iter().any(|&(shard, _)| end_of(cx, shard).is_some())
-        && cx.in_service().any(is_awaited)
+        && cx.in_service().any(|shard| is_awaited(shard) || is_joining(shard))
         && !planted("wait for no node's saved reports")
 }
 

@@ -107,6 +107,7 @@ impl Rig {
                 seen: None,
                 mark: None,
                 tails: vec![],
+                saved: vec![],
             };
             leader.handle_join(now.time, link, join, &mut links);
             (link, worker)

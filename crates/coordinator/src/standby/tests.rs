@@ -44,6 +44,7 @@ fn blank_join() -> Join {
         supervisor: Incarnation(0),
         dead: Vec::new(),
         tails: Default::default(),
+        saved: vec![],
         is_blank: true,
         disk: DiskOrigin::default(),
         seen: None,

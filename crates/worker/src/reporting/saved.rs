@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use tidemark_dpr::Incarnation;
+use tidemark_dpr::{Incarnation, NodeId};
 use tidemark_log::Volume;
-use tidemark_proto::{SavedReports, View};
+use tidemark_proto::{SavedReports, View, WorkerId};
 
 use crate::witness::{decode, encode};
 
@@ -65,6 +65,20 @@ impl ReportFile {
         }
     }
 
+    /// The last reports of `node`'s own workers are left to those to save. Then they are never on a disk
+    /// that lacks their blocks.
+    pub(crate) fn keep_for_others(&mut self, saved: SavedReports, node: NodeId) {
+        if !saved.is_final || saved.last.detour.worker.node != node {
+            self.add(saved);
+        }
+    }
+
+    /// The processes of `worker` whose last reports are here.
+    pub(crate) fn left_by(&self, worker: WorkerId) -> impl Iterator<Item = Incarnation> {
+        let own = self.all().filter(move |it| it.is_final && it.last.detour.worker == worker);
+        own.map(|it| it.last.detour.incarnation)
+    }
+
     pub(crate) fn drop_spent(&mut self, view: Option<&View>) {
         self.latest.retain(|_, saved| view.is_none_or(|view| saved.applies_to(view)));
     }
@@ -76,8 +90,8 @@ impl ReportFile {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_dpr::{Deps, Epoch, NodeId, Position, Report, ShardId, Time, Version, WorldLine};
-    use tidemark_proto::{Detour, LastReports, ShardReport, WorkerId};
+    use tidemark_dpr::{Deps, Epoch, Position, Report, ShardId, Time, Version, WorldLine};
+    use tidemark_proto::{Detour, LastReports, ShardReport};
 
     use super::*;
 

@@ -40,13 +40,17 @@ fn stop_all(world: &mut World, plan: &[(Host, u64)]) {
 }
 
 /// Lets the store work again, and starts each node after its pause in milliseconds.
-fn start_and_lose_nothing(world: &mut World, plan: &[(Host, u64)]) -> Result<(), String> {
+fn start_late(world: &mut World, plan: &[(Host, u64)]) {
     world.env.network.cuts.clear();
     for &(host, pause_ms) in plan {
         play(world, pause_ms);
         world.boot(host);
     }
     world.env.history.faults[0].ended = world.env.now;
+}
+
+fn start_and_lose_nothing(world: &mut World, plan: &[(Host, u64)]) -> Result<(), String> {
+    start_late(world, plan);
     match finish(world)?.tally.lost {
         0 => Ok(()),
         lost => Err(format!("the stop lost {lost} answered operations")),
@@ -139,6 +143,24 @@ fn nor_does_a_stop_that_no_coordinator_sees_if_each_node_is_soon_back() {
             play(world, 200);
             stop_all(world, &last_after(0));
             start_and_lose_nothing(world, &last_after(6000))
+        });
+    }
+}
+
+/// That disk has every commit, but not the blocks of which the other nodes have saved the reports.
+#[test]
+fn the_only_copy_may_come_back_late_on_a_disk_from_before_the_stop() {
+    for bug in ["trust saved reports that their disk lacks", "wait for no disk to vouch"] {
+        guards_against(bug, |seed| {
+            let world = &mut busy_cluster(seed, 5, 1, 3);
+            cut_off_the_store(world);
+            play(world, 30);
+            let older = world.env.machines[4].disk.image();
+            play(world, 300);
+            stop_all(world, &last_after(0));
+            world.env.machines[4].disk.restore(older);
+            start_late(world, &last_after(4000));
+            finish(world).map(drop)
         });
     }
 }
