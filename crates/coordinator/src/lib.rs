@@ -44,8 +44,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, Now, Time};
 use tidemark_proto::{
-    Answer, CoordinatorToNode, CoordinatorToOperator, DiskState, DisputeNote, Event, Frame, Frames,
-    Join, LastReports, Link, Links, RelayChannels, Risk, Trust, Verdict, WorkerId,
+    Answer, Class, CoordinatorToNode, CoordinatorToOperator, DiskState, DisputeNote, Event, Frame,
+    Frames, Join, LastReports, Link, Links, RelayChannels, Risk, Trust, Verdict, WorkerId,
 };
 
 use self::abdications::Abdications;
@@ -119,7 +119,7 @@ impl Coordinator {
             colleagues: Colleagues::new(&config.colleagues),
             fallback: Fallback::new(now.time, &config),
             config,
-            links: Links::default(),
+            links: Links::of_class(Class::Control),
             visitors: BTreeMap::new(),
             newest_links: BTreeMap::new(),
             questioned: BTreeSet::new(),

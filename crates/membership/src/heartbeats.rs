@@ -26,7 +26,7 @@ use std::time::Duration;
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_proto::{
-    CoordinatorToNode, Event, Frames, Lateness, Link, Links, NodeToCoordinator, WorkerId,
+    Class, CoordinatorToNode, Event, Frames, Lateness, Link, Links, NodeToCoordinator, WorkerId,
 };
 
 use crate::lapses::{Expected, Lapses};
@@ -184,7 +184,7 @@ impl Heartbeats {
             others: Arc::default(),
             told: BeingFreed::new(),
             progress: BTreeMap::new(),
-            links: Links::default(),
+            links: Links::of_class(Class::Control),
             coordinators: coordinators.iter().map(Hearer::new).collect(),
             relays: relays.iter().take(RELAYS).map(Hearer::new).collect(),
             third_relay: relays.get(RELAYS).copied(),

@@ -59,7 +59,7 @@ pub use frame::{
 pub use functions::{FunctionsHeld, FunctionsOffer};
 pub use health::{GatewayReport, Lateness, PathProbe, Probe};
 pub use join::{DiskOrigin, Join};
-pub use links::{Action, Event, Link, Links, Trust};
+pub use links::{Action, Class, Event, Link, Links, Trust};
 pub use listening::{Delivery, Listen, Published};
 pub use loopback::{Endpoint, Loopback};
 pub use mark::{

@@ -40,6 +40,20 @@ pub enum Trust {
     Peer,
 }
 
+/// What a link carries, from the most pressing to the least. Processes and networks serve links in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// Leases, heartbeats and reports.
+    Control,
+    /// Logs, mirrors and the news of commits.
+    Log,
+    /// Requests and replies.
+    #[default]
+    Requests,
+    /// Backups.
+    Bulk,
+}
+
 #[derive(Clone, Debug)]
 pub enum Event {
     Accepted(Link, Trust),
@@ -62,6 +76,8 @@ struct Slot {
     is_open: bool,
     is_dirty: bool,
     is_urgent: bool,
+    /// If it is not that of most of its owner's links.
+    class: Option<Class>,
     is_looped: bool,
     /// It has no socket of its own, but is a channel of a [trunk](crate::trunk), or a relay's channel.
     is_carried: bool,
@@ -82,6 +98,9 @@ pub struct Links {
     actions: VecDeque<Action>,
     dirty: VecDeque<Link>,
     dirty_urgent: VecDeque<Link>,
+    /// Those that have been put in a class ahead of requests.
+    dirty_ahead: VecDeque<Link>,
+    usual_class: Class,
     /// Takes what is written to a closed link.
     void: Vec<u8>,
     carried: Carried,
@@ -103,6 +122,11 @@ struct Carried {
 
 /// For state machines.
 impl Links {
+    /// For a state machine whose links are all of one class.
+    pub fn of_class(usual_class: Class) -> Links {
+        Links { usual_class, ..Links::default() }
+    }
+
     /// Starts to connect. The link can be written to at once.
     pub fn connect(&mut self, to: SocketAddr) -> Link {
         if self.looped.0 == Some(to) {
@@ -166,7 +190,11 @@ impl Links {
             return &mut self.void;
         }
         if !std::mem::replace(&mut slot.is_dirty, true) {
-            let dirty = if slot.is_urgent { &mut self.dirty_urgent } else { &mut self.dirty };
+            let dirty = match slot.class {
+                _ if slot.is_urgent => &mut self.dirty_urgent,
+                Some(Class::Control | Class::Log) => &mut self.dirty_ahead,
+                _ => &mut self.dirty,
+            };
             if slot.is_carried { &mut self.carried.dirty } else { dirty }.push_back(link);
         }
         &mut slot.out
@@ -206,6 +234,19 @@ impl Links {
     /// From now on it is written before the others, and a driver may read it before them.
     pub fn make_urgent(&mut self, link: Link) {
         self.slots[link.index()].is_urgent |= self.is_open(link);
+        self.set_class(link, Class::Log);
+    }
+
+    /// Each end says so for itself.
+    pub fn set_class(&mut self, link: Link, class: Class) {
+        if self.is_open(link) {
+            self.slots[link.index()].class = Some(class);
+        }
+    }
+
+    #[inline]
+    pub fn class(&self, link: Link) -> Class {
+        self.slots[link.index()].class.unwrap_or(self.usual_class)
     }
 
     #[inline]
@@ -281,7 +322,8 @@ impl Links {
     /// The next link with bytes to send now. The driver must take them all out of the buffer.
     pub fn poll_output(&mut self) -> Option<(Link, &mut Vec<u8>)> {
         loop {
-            let link = self.dirty_urgent.pop_front().or_else(|| self.dirty.pop_front())?;
+            let link = self.dirty_urgent.pop_front().or_else(|| self.dirty_ahead.pop_front());
+            let link = link.or_else(|| self.dirty.pop_front())?;
             if !self.is_open(link) {
                 continue;
             }

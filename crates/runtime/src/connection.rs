@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::{Buf, Bytes, BytesMut};
 use mio::Registry;
-use tidemark_proto::{Link, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Trust, whole_frames};
+use tidemark_proto::{Class, Link, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Trust, whole_frames};
 
 use super::handshake::{End, Handshake, Keys};
 use super::local::LocalStream;
@@ -41,6 +41,8 @@ pub(super) struct Connection {
     pub link: Option<Link>,
     /// Whether the hub has it in line to be read.
     pub is_queued: bool,
+    /// What its packets are marked as.
+    class: Class,
     stream: Transport,
     handshake: Option<Box<Handshake>>,
     is_dialled: bool,
@@ -64,6 +66,7 @@ impl Connection {
             address,
             link: None,
             is_queued: false,
+            class: Class::default(),
             stream,
             handshake: Some(Box::new(Handshake::start(keys, end, &mut preamble))),
             is_dialled,
@@ -84,6 +87,15 @@ impl Connection {
         match &mut self.stream {
             Transport::Tcp(_) => None,
             Transport::Local(stream) => Some(stream),
+        }
+    }
+
+    #[inline]
+    pub fn mark(&mut self, class: Class) {
+        if std::mem::replace(&mut self.class, class) != class
+            && let Transport::Tcp(stream) = &mut self.stream
+        {
+            crate::os::mark(stream.socket(), class);
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
 use tidemark_dpr::long_turn;
-use tidemark_proto::{Event, Link, Links, MAX_REQUEST_BYTES, Trust, whole_frames};
+use tidemark_proto::{Class, Event, Link, Links, MAX_REQUEST_BYTES, Trust, whole_frames};
 use tidemark_runtime::{Hub, Security, Stream, Tls, TlsFiles};
 
 struct End {
@@ -530,4 +530,29 @@ fn a_stranger_cannot_pass_a_proof_on_by_calling_from_the_diallers_own_address() 
     std::thread::spawn(move || pass_on(&caller, &callee.into()));
     let mut pair = Pair { server, client, address: at(79), link };
     assert!(pair.outcome().is_err() && pair.server.accepted.is_empty());
+}
+
+#[test]
+fn a_flood_of_requests_is_read_in_turns_and_holds_up_no_log() {
+    let Pair { mut server, mut client, address, link: log } = Pair::open();
+    server.links.set_class(server.accepted[0].0, Class::Log);
+    let floods: Vec<_> = (0..40).map(|_| client.links.connect(address)).collect();
+    floods.iter().for_each(|&link| client.links.out(link).extend(frame(0)));
+    while server.received.len() < floods.len() * frame(0).len() {
+        server.turn();
+        client.turn();
+    }
+    floods.iter().for_each(|&link| client.links.out(link).extend(frame(30_000)));
+    client.hub.flush(&mut client.links);
+    client.links.out(log).extend(frame(3));
+    client.hub.flush(&mut client.links);
+    let mut sizes_by_poll: Vec<Vec<usize>> = Vec::new();
+    while sizes_by_poll.concat().len() <= floods.len() {
+        let mut events = Vec::new();
+        server.hub.poll(&mut server.links, None, &mut events).unwrap();
+        let size = |it: &Event| if let Event::Received(_, bytes) = it { bytes.len() } else { 0 };
+        sizes_by_poll.push(events.iter().map(size).collect());
+    }
+    assert!(sizes_by_poll[0].contains(&frame(3).len()), "{sizes_by_poll:?}");
+    assert!(sizes_by_poll.iter().all(|it| it.len() <= 10), "{sizes_by_poll:?}");
 }

@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 use tidemark_proto::{
-    CoordinatorToNode, Event, Frames, Link, Links, NodeToCoordinator, Probe, RelayChannel, Trust,
+    Class, CoordinatorToNode, Event, Frames, Link, Links, NodeToCoordinator, Probe, RelayChannel,
+    Trust,
 };
 
 use self::line::Line;
@@ -48,7 +49,7 @@ pub struct Relay {
 impl Relay {
     pub fn new(coordinators: &[SocketAddr], lease: Duration) -> Relay {
         Relay {
-            links: Links::default(),
+            links: Links::of_class(Class::Control),
             visitors: BTreeMap::new(),
             heartbeats: BTreeSet::new(),
             probe_at: Time::default(),

@@ -18,7 +18,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, Now, Time};
 use tidemark_proto::{
-    CoordinatorToNode, Feed, Link, Links, NodeToCoordinator, ProgressReport, RenewalRequest,
+    Class, CoordinatorToNode, Feed, Link, Links, NodeToCoordinator, ProgressReport, RenewalRequest,
     Revision, ShardReport, View,
 };
 
@@ -296,6 +296,7 @@ impl Uplink {
             Way::Relayed => connect_via(links, dialled, coordinator),
             Way::Direct | Way::Probe => links.connect(dialled),
         };
+        links.set_class(link, Class::Control);
         if way != Way::Direct {
             links.send(link, &NodeToCoordinator::Ping(now));
         }
@@ -540,6 +541,7 @@ impl Uplink {
 
 fn connect_via(links: &mut Links, relay: SocketAddr, coordinator: SocketAddr) -> Link {
     let link = links.connect(relay);
+    links.set_class(link, Class::Control);
     links.send(link, &NodeToCoordinator::Via(coordinator));
     link
 }
