@@ -14,7 +14,7 @@ mod starting;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_client_core::{Answer, Failure};
+use tidemark_client_core::{Answer, Core, Failure};
 use tidemark_command::{SubscriptionId, Topic};
 use tidemark_dpr::{Frontier, Session, Time};
 use tidemark_proto::Delivery;
@@ -26,6 +26,7 @@ use super::buffer::Buffer;
 use super::client_lines::State;
 use super::conversation::Conversation;
 use super::deadlines::Deadlines;
+use super::fair_queue::{Flow, Load};
 use super::intake::{Intake, ShedCommands, USUAL_READ_AHEAD_BYTES};
 use super::limits::{Claimant, Holdings, LAST_INPUT_DELAY, ROOM_POLL, Room};
 use super::port::Port;
@@ -34,7 +35,7 @@ use super::refusal::Refusal;
 use super::resp::{Limits, Parser};
 use super::stopping::{HELD_BYTES, Pieces};
 use super::topics::Topics;
-use super::turn::{Purpose, Turn};
+use super::turn::{Purpose, Tag, Turn};
 
 /// A client that takes a whole backlog this soon has not held up its own commands.
 const PROMPT_READ: Duration = Duration::from_millis(50);
@@ -75,8 +76,7 @@ pub struct Connection {
     is_one_pipeline: bool,
     /// When the latest input came, which is known from its first turn.
     input_at: Option<Time>,
-    /// How many commands it has taken from the input since the gateway last asked.
-    pub taken_commands: u64,
+    pub flow: Flow,
     conversation: Conversation,
 }
 
@@ -113,7 +113,7 @@ impl Connection {
             corked_until: None,
             is_one_pipeline: false,
             input_at: None,
-            taken_commands: 0,
+            flow: Flow::default(),
             conversation,
         }
     }
@@ -384,8 +384,11 @@ impl Connection {
         if turn.lacks_room {
             self.parked_until = Some(turn.now.time + ROOM_POLL);
         }
-        if self.input.bytes().is_empty() || self.conversation.is_over {
-            self.intake.restart(self.conversation.is_idle());
+        // To read far ahead for all that queue would only move the flood into memory.
+        let is_paced =
+            self.flow.is_held(turn.share) && !self.conversation.library.times_whole_write;
+        if self.input.bytes().is_empty() || self.conversation.is_over || is_paced {
+            self.intake.restart(turn, self.conversation.is_idle());
         } else if !self.has_always_been_stranger() {
             self.review_intake(turn);
         }
@@ -455,6 +458,12 @@ impl Connection {
             && ((has_room && !self.shed.is_full()) || self.conversation.is_over)
     }
 
+    /// Whether it is read to let its client finish a write, or to find a hang-up.
+    #[inline]
+    pub fn reads_far(&self) -> bool {
+        self.intake.wants_more(USUAL_READ_AHEAD_BYTES) || self.sightings.wants_more(0)
+    }
+
     #[inline]
     pub fn is_finished(&self) -> bool {
         let conversation = &self.conversation;
@@ -462,6 +471,17 @@ impl Connection {
         let has_sent_all = || conversation.is_idle() && conversation.output.bytes().is_empty();
         let has_looks = || conversation.blocked.is_some() || !conversation.leftovers.is_empty();
         conversation.is_over && has_sent_all() && requests() == 0 && !has_looks()
+    }
+
+    #[inline]
+    pub fn load(&mut self, core: &Core<Tag>) -> Load {
+        let Conversation { outbox, plain, .. } = &mut self.conversation;
+        let commands = outbox.load() + plain.load();
+        let mut oldest = || outbox.first_shard().or_else(|| plain.first_shard());
+        Load {
+            commands,
+            is_stuck: commands > 0 && oldest().is_some_and(|it| core.server_of(it).is_none()),
+        }
     }
 
     pub fn is_abandoned(&self) -> bool {

@@ -49,6 +49,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Intake {
+    /// Set while it must [queue](crate::fair_queue): the input past which it is not usually read.
+    paced_bytes: Option<usize>,
     /// When the client was first kept from writing, since all its commands were last answered.
     slowed_at: Option<Time>,
     /// When commands last made progress, and how much of them has started since.
@@ -84,9 +86,14 @@ pub struct Hindrance {
 impl Intake {
     #[inline]
     pub fn wants_more(&self, unread: usize) -> bool {
-        unread < USUAL_READ_AHEAD_BYTES
+        unread < self.usual_bytes()
             || (self.reads_far_ahead && (unread < MAX_READ_AHEAD_BYTES || self.reads_early()))
             || (self.kept_bytes.is_some() && self.sheds_at.is_none())
+    }
+
+    #[inline]
+    fn usual_bytes(&self) -> usize {
+        self.paced_bytes.unwrap_or(USUAL_READ_AHEAD_BYTES)
     }
 
     #[inline]
@@ -103,9 +110,9 @@ impl Intake {
 
     /// The input is empty. Unless all is answered too, the client may be in the middle of a pipeline.
     #[inline]
-    pub fn restart(&mut self, is_all_answered: bool) {
+    pub fn restart(&mut self, turn: &Turn, is_all_answered: bool) {
         let slowed_at = self.slowed_at.filter(|_| !is_all_answered);
-        *self = Intake { slowed_at, ..Intake::default() };
+        *self = Intake { slowed_at, paced_bytes: paced_bytes(turn), ..Intake::default() };
     }
 
     /// The client is reading its replies, so it is not stuck in a write.
@@ -116,9 +123,10 @@ impl Intake {
     /// Decides how far to read. Returns how much input to keep, if the rest must be shed.
     pub fn review(&mut self, turn: &Turn, unread: usize, why: Hindrance) -> Option<usize> {
         let now = turn.now.time;
+        self.paced_bytes = paced_bytes(turn);
         self.progress.take_if(|(_, started)| *started >= PROGRESS_BYTES);
         let is_slow = now >= self.progress.get_or_insert((now, 0)).0 + STALL;
-        self.slowed_at = self.slowed_at.or((unread >= USUAL_READ_AHEAD_BYTES).then_some(now));
+        self.slowed_at = self.slowed_at.or((unread >= self.usual_bytes()).then_some(now));
         self.may_give_up |= why.may_resend && self.slowed_at.is_some_and(|at| now >= at + STALL);
         self.has_stalled |= is_slow || why.is_backlogged || why.is_blocked;
         self.reads_far_ahead = (self.has_stalled && turn.holdings.admits_read_ahead())
@@ -151,6 +159,12 @@ impl Intake {
     pub fn alarm(&self) -> Option<Time> {
         self.review_at.into_iter().chain(self.sheds_at).min()
     }
+}
+
+/// A read brings one share, so this keeps the input under one and a half.
+#[inline]
+fn paced_bytes(turn: &Turn) -> Option<usize> {
+    turn.share.map(|share| share.bytes / 2)
 }
 
 /// All that is kept of a command that was shed.

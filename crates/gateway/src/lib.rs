@@ -15,6 +15,7 @@
 //! - Those of tokens run at the same time, one for each session (`session`, `outbox`).
 //! - Plain ones, on the other two ports, run at the same time on different shards (`plain`).
 //!
+//! When clients offer more than can run, connections take fair shares (`fair_queue`).
 //! A worker may host a gateway too, for clients of Redis Cluster (`cluster`).
 //! A connection that has logged in by name runs only what its user may (`access`, `users`).
 //! A command that waits for data holds up all behind it (`blocking`).
@@ -38,6 +39,7 @@ mod connection;
 mod conversation;
 mod data;
 mod deadlines;
+mod fair_queue;
 mod gaps;
 mod info;
 mod intake;

@@ -28,6 +28,9 @@ pub const KEPT_DEPTH: usize = 128;
 /// How soon a command that waits for the thread's memory looks again.
 pub const ROOM_POLL: Duration = Duration::from_millis(5);
 
+/// A driver reads no more of all its clients between two polls, so that it goes on hearing the workers.
+pub const MAX_READ_BYTES_PER_POLL: usize = 4 << 20;
+
 /// Past this much input, the connection that has most has it refused. Past half, none reads far ahead.
 const MAX_INPUT_BYTES: usize = 256 << 20;
 /// The most that a thread reads early, for connections that are slowed but have not stalled.
@@ -129,6 +132,12 @@ impl Holdings {
     #[inline]
     pub fn admits_large_commands(&self) -> bool {
         self.running < MAX_RUNNING_BYTES && self.replies < MAX_REPLY_BYTES
+    }
+
+    /// Whether the reads of one poll could take it to [too much](Self::has_too_much_input).
+    #[inline]
+    pub fn is_nearly_full_of_input(&self) -> bool {
+        self.input + 2 * MAX_READ_BYTES_PER_POLL > MAX_INPUT_BYTES
     }
 
     #[inline]

@@ -25,9 +25,10 @@ use self::endings::Service;
 use super::cluster::Home;
 use super::connection::Connection;
 use super::conversation::Conversation;
+use super::fair_queue::{FairQueue, MAX_SHARE_BYTES};
 use super::gaps::Gaps;
 use super::info::CommandCount;
-use super::limits::Holdings;
+use super::limits::{Holdings, MAX_READ_BYTES_PER_POLL};
 use super::outbox::SpareBuffers;
 use super::port::{Port, Ports};
 use super::scripts::Sources;
@@ -45,6 +46,8 @@ const SMALL_REPLY_BYTES: usize = 512;
 /// A hosted gateway starts about this many commands at once, however many connections have some. Its
 /// worker must go on sealing, reporting and renewing its lease.
 const MAX_HOSTED_WORK: usize = 2048;
+/// Any other polls its sockets after this many.
+const MAX_WORK: usize = 1 << 16;
 /// How many completions ahead their places are prefetched.
 const LOOKAHEAD: usize = 2;
 /// What the shared encoding buffer keeps allocated after a large command.
@@ -83,6 +86,7 @@ pub struct Gateway {
     ready: VecDeque<ConnectionId>,
     changed: VecDeque<ConnectionId>,
     alarms: BTreeSet<(Time, ConnectionId)>,
+    fair_queue: FairQueue,
     holdings: Holdings,
     /// Since when those have been [full of replies](Holdings::is_full_of_replies).
     full_since: Option<Time>,
@@ -124,6 +128,7 @@ impl Gateway {
             ready: VecDeque::new(),
             changed: VecDeque::new(),
             alarms: BTreeSet::new(),
+            fair_queue: FairQueue::default(),
             holdings: Holdings::default(),
             full_since: None,
             neglect_review_at: Time(0),
@@ -210,6 +215,7 @@ impl Gateway {
     }
 
     pub(super) fn give_turns(&mut self, now: Now, core: &mut Core<Tag>) {
+        self.fair_queue.tick(now.time, self.config.op_timeout);
         self.follow_worldline(core);
         self.follow_moves(core);
         if self.user_changes != self.shared.users.changes() {
@@ -226,13 +232,20 @@ impl Gateway {
             self.wake(id);
         }
         self.take_messages(core);
-        let mut work_left = if self.home.is_some() { MAX_HOSTED_WORK } else { usize::MAX };
+        let mut work_left = if self.home.is_some() { MAX_HOSTED_WORK } else { MAX_WORK };
+        let mut shares_left = work_left;
         for _ in 0..self.ready.len() {
             let id = self.ready.pop_front().expect("counted");
+            self.slot(id).is_ready = false;
             work_left = work_left.saturating_sub(1 + self.give_turn(now, core, id));
             if work_left == 0 {
                 break;
             }
+        }
+        while let Some(id) = self.fair_queue.next().filter(|_| shares_left > 0) {
+            let slot = self.slots[id.0].as_mut().expect("it leaves the queue as it is removed");
+            self.fair_queue.grant(now.time, id, &mut slot.connection.flow);
+            shares_left = shares_left.saturating_sub(1 + self.give_turn(now, core, id));
         }
         // Some requests are refused as they are submitted.
         self.take_completions(now, core);
@@ -255,7 +268,10 @@ impl Gateway {
             return Some(Time(0));
         }
         let alarm = self.alarms.first().map(|&(at, _)| at);
-        [alarm, self.starting_until, self.contacts.alarm()].into_iter().flatten().min()
+        [alarm, self.starting_until, self.contacts.alarm(), self.fair_queue.alarm()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// What its connections hold beyond their allowances.
@@ -280,7 +296,24 @@ impl Gateway {
     /// False while the connection is too far ahead of its commands or behind with its replies.
     #[inline]
     pub fn wants_input(&self, id: ConnectionId) -> bool {
-        self.connection(id).wants_input()
+        let connection = self.connection(id);
+        connection.wants_input()
+            && !(connection.flow.is_queued() && self.holdings.is_nearly_full_of_input())
+    }
+
+    /// The most that should be read of all clients between two polls. After a gap, all that has come
+    /// must be read, since a hang-up may lie behind it.
+    #[inline]
+    pub fn read_bytes_per_poll(&self, now: Time) -> usize {
+        if self.gaps.suspects(Time(0), now) { usize::MAX } else { MAX_READ_BYTES_PER_POLL }
+    }
+
+    /// The most that one read of it should bring.
+    #[inline]
+    pub fn read_bytes(&self, id: ConnectionId) -> usize {
+        let connection = self.connection(id);
+        let share = self.fair_queue.share_for(&connection.flow);
+        share.filter(|_| !connection.reads_far()).map_or(MAX_SHARE_BYTES, |it| it.bytes)
     }
 
     /// Whether it has nothing more to run or to send, so that it should be closed and removed.
@@ -302,7 +335,8 @@ impl Gateway {
     /// Forgets a finished connection.
     pub fn remove(&mut self, core: &mut Core<Tag>, id: ConnectionId) {
         let slot = self.slots[id.0].take().filter(|slot| slot.connection.is_finished());
-        let slot = slot.expect("only a finished connection is removed");
+        let mut slot = slot.expect("only a finished connection is removed");
+        self.fair_queue.remove(id, &mut slot.connection.flow);
         self.holdings = self.holdings - slot.holdings;
         self.topics.remove_all(id);
         self.contacts.patient.remove(&id);
@@ -396,6 +430,7 @@ impl Gateway {
             sources,
             holdings,
             room,
+            share: self.fair_queue.share_for(&slot.connection.flow),
             claimant: slot.connection.claimant(now.time, self.full_since),
             lacks_room,
             work: 0,
@@ -406,11 +441,12 @@ impl Gateway {
     /// Returns the work that it did.
     fn give_turn(&mut self, now: Now, core: &mut Core<Tag>, id: ConnectionId) -> usize {
         let (slot, mut turn) = self.lend(now, core, id);
-        slot.is_ready = slot.connection.run(&mut turn);
+        let has_more = slot.connection.run(&mut turn);
         let Turn { lacks_room, work, .. } = turn;
         let slot = self.slots[id.0].as_mut().expect("it has just run");
-        self.commands.add(std::mem::take(&mut slot.connection.taken_commands));
-        if slot.is_ready {
+        let load = slot.connection.load(core);
+        self.commands.add(self.fair_queue.account(id, &mut slot.connection.flow, load) as u64);
+        if has_more && !std::mem::replace(&mut slot.is_ready, true) {
             self.ready.push_back(id);
         }
         if !std::mem::replace(&mut slot.is_changed, true) {

@@ -8,9 +8,10 @@ use std::collections::VecDeque;
 use hashbrown::HashSet;
 use tidemark_client_core::Returned;
 use tidemark_dpr::cache::{prefetch, prefetch_bytes};
-use tidemark_dpr::{Session, SessionId, Time};
+use tidemark_dpr::{Session, SessionId, ShardId, Time};
 
 use super::conversation::Pending;
+use super::fair_queue::BYTES_PER_COMMAND;
 use super::limits::{Forecast, Holdings, KEPT_DEPTH, MAX_BACKLOG_BYTES, Room};
 use super::resp::Protocol;
 
@@ -87,6 +88,8 @@ pub struct Outbox {
     /// Of the running and deferred commands. A session has one at most.
     sessions: HashSet<SessionId>,
     deferred: usize,
+    /// In those commands' requests.
+    operations: usize,
     window: usize,
     pub forecast: Forecast,
     /// Of the running commands and the waiting replies.
@@ -96,7 +99,16 @@ pub struct Outbox {
 impl Default for Outbox {
     fn default() -> Outbox {
         let (places, front, sessions, forecast, holdings) = Default::default();
-        Outbox { places, front, sessions, deferred: 0, window: FIRST_WINDOW, forecast, holdings }
+        Outbox {
+            places,
+            front,
+            sessions,
+            deferred: 0,
+            operations: 0,
+            window: FIRST_WINDOW,
+            forecast,
+            holdings,
+        }
     }
 }
 
@@ -114,6 +126,19 @@ impl Outbox {
     #[inline]
     pub fn running(&self) -> usize {
         self.sessions.len() - self.deferred
+    }
+
+    #[inline]
+    pub fn first_shard(&self) -> Option<ShardId> {
+        match self.places.front()? {
+            Place::Running(Running { pending: Pending::TokenCall(call), .. }) => Some(call.shard),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub fn load(&self) -> usize {
+        self.operations + self.holdings.running / BYTES_PER_COMMAND
     }
 
     #[inline]
@@ -225,12 +250,14 @@ impl Outbox {
     fn count_in(&mut self, running: &Running) {
         assert!(self.sessions.insert(running.session), "a session runs one command at a time");
         self.holdings = self.holdings + running.holdings();
+        self.operations += running.operations as usize;
     }
 
     #[inline]
     fn count_out(&mut self, running: &Running) {
         self.sessions.remove(&running.session);
         self.holdings = self.holdings - running.holdings();
+        self.operations -= running.operations as usize;
     }
 
     #[inline]

@@ -34,7 +34,7 @@ const WAIT_GRACE: Duration = Duration::from_secs(1);
 pub struct TokenCall {
     is_retry: bool,
     pub basis: Basis,
-    shard: ShardId,
+    pub shard: ShardId,
     /// Where it leaves a receipt, if it is a write.
     writes: Option<ShardId>,
     /// The client keeps the command until it is answered.

@@ -7,6 +7,7 @@ use tidemark_proto::{View, WaiterId};
 
 use super::cluster::Home;
 use super::data::Run;
+use super::fair_queue::Work;
 use super::gaps::Gaps;
 use super::limits::{Claimant, Holdings, Room};
 use super::outbox::{PlaceId, SpareBuffers};
@@ -47,6 +48,8 @@ pub struct Turn<'a> {
     /// Those of the whole thread.
     pub holdings: Holdings,
     pub room: Room,
+    /// Set while the connection must [queue](crate::fair_queue) to start commands.
+    pub share: Option<Work>,
     /// The connection, as its earlier turns have shown it.
     pub claimant: Claimant,
     /// Set if the connection's next step waits for other connections to free memory.

@@ -51,8 +51,10 @@ impl Connection {
                 token => (replies.next_reply())
                     .is_some_and(|reply| self.conversation.finish_direct(turn, call, token, reply)),
             };
-            bytes += if has_run { call.input_bytes as usize } else { 0 };
-            self.taken_commands += u64::from(has_run);
+            if has_run {
+                bytes += call.input_bytes as usize;
+                self.flow.note_started(call.input_bytes as usize);
+            }
             has_run
         });
         if bytes > 0 {

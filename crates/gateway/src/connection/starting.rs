@@ -89,7 +89,11 @@ impl Connection {
         };
         let is_stranger = self.conversation.is_stranger();
         let limits = if is_stranger { Limits::STRANGER } else { Limits::TRUSTED };
-        let execute = |args: &[&[u8]]| self.conversation.execute(turn, args);
+        let execute = |args: &[&[u8]]| match self.flow.admits(turn.share, self.input.bytes().len())
+        {
+            true => self.conversation.execute(turn, args),
+            false => Step::Later,
+        };
         let step = match self.parser.parse_for(self.input.bytes(), limits, execute) {
             Ok(step) => step,
             Err(ProtocolError::TooLarge) if !is_stranger => {
@@ -139,7 +143,7 @@ impl Connection {
     #[inline]
     fn take_command(&mut self) {
         let bytes = self.parser.finish();
-        self.taken_commands += 1;
+        self.flow.note_started(bytes);
         self.take_input(bytes);
         self.intake.note_started(bytes);
     }

@@ -125,6 +125,8 @@ pub struct Lanes {
     ready: Vec<ShardId>,
     batches: Slab<Batch>,
     in_flight: usize,
+    /// How many parts have their replies.
+    pub replied: usize,
     max_parts: u32,
     pub forecast: Forecast,
     /// Of the replies that are held, and those that have room reserved.
@@ -145,6 +147,7 @@ impl Lanes {
             ready: Vec::new(),
             batches: Slab::new(),
             in_flight: 0,
+            replied: 0,
             max_parts: FIRST_BATCH_PARTS,
             forecast: Forecast::default(),
             reply_bytes: 0,
@@ -378,7 +381,7 @@ impl Lanes {
             let part = queue.part(next);
             (part.state, next) = (State::Replied(id, start as u32..end as u32), part.next);
         }
-        self.reply_bytes = held_bytes;
+        (self.reply_bytes, self.replied) = (held_bytes, self.replied + batch.parts as usize);
         let seq = at.map(RanAt::seq);
         (batch.needs, batch.replies) = (seq.map(|seq| (worldline, seq)), replies);
         lane.newest = lane.newest.max(seq);
@@ -502,7 +505,7 @@ impl Lanes {
     #[inline]
     pub fn release(&mut self, id: BatchId) {
         let batch = &mut self.batches[id.0 as usize];
-        batch.parts -= 1;
+        (batch.parts, self.replied) = (batch.parts - 1, self.replied - 1);
         if batch.parts == 0 {
             self.reply_bytes -= self.batches.remove(id.0 as usize).replies.len();
         }

@@ -15,6 +15,7 @@ use super::lanes::{BatchId, Bounds, Extension, Lanes, session_after};
 use super::queue::{EntryId, Kind, Part, Queue, Role, State};
 use super::split::{Join, Split};
 use crate::buffer::Buffer;
+use crate::fair_queue::BYTES_PER_COMMAND;
 use crate::intake::Timeouts;
 use crate::limits::{Forecast, Holdings, Room};
 use crate::refusal::Refusal;
@@ -102,6 +103,22 @@ impl Pipeline {
     #[inline]
     pub fn awaits_workers(&self) -> bool {
         self.lanes.in_flight() > 0
+    }
+
+    #[inline]
+    pub fn first_shard(&mut self) -> Option<ShardId> {
+        self.front_parts().next().map(|id| self.queue.part(id).shard)
+    }
+
+    /// Parts that wait only for a commit, or for their client, are no work for a worker.
+    #[inline]
+    pub fn load(&self) -> usize {
+        if !self.awaits_workers() {
+            return 0;
+        }
+        let (all, bytes) = (self.queue.ids().len(), self.queue.byte_count());
+        let unreplied = all - self.lanes.replied;
+        unreplied + bytes / BYTES_PER_COMMAND * unreplied / all
     }
 
     #[inline]

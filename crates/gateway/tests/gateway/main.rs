@@ -4,7 +4,9 @@
 mod blocking;
 mod bounds;
 mod chains;
+mod conversations;
 mod dismissal;
+mod flood;
 mod gaps;
 mod halt;
 mod intake;

@@ -9,7 +9,7 @@ use tidemark_client_core::Core;
 use tidemark_command::{Command, Reply, Topic, TopicKind, chain};
 use tidemark_dpr::{
     ClientId, ClusterId, Frontier, Incarnation, NodeId, Now, Part, Recovery, Seq, ShardId, Time,
-    WallTime,
+    Version, WallTime,
 };
 use tidemark_gateway::{
     ConnectionId, Contact, Gateway, GatewayConfig, Port, Ports, Shared, Tag, UserFile,
@@ -177,6 +177,10 @@ impl Rig {
         self.requests.iter().map(names).collect()
     }
 
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
     /// The commands of the newest of those, as they were sent.
     pub fn last_request(&self) -> Vec<u8> {
         match Frames(&self.requests.back().expect("a request has been sent").1).next() {
@@ -195,9 +199,13 @@ impl Rig {
         self.requests.rotate_left(1);
     }
 
+    pub fn open_version(&self) -> Version {
+        self.view.frontier.cut.highest().next()
+    }
+
     /// Runs the oldest request in the open version. Each of its commands gives 1.
     pub fn serve(&mut self) {
-        self.respond(Outcome::Ran(self.view.frontier.cut.highest().next()), &Reply::Int(1));
+        self.respond(Outcome::Ran(self.open_version()), &Reply::Int(1));
     }
 
     pub fn respond(&mut self, outcome: Outcome, each: &Reply) {
@@ -248,7 +256,7 @@ impl Rig {
             };
             let request = self.requests.remove(skipped).unwrap();
             self.requests.push_front(request);
-            self.respond(Outcome::Ran(self.view.frontier.cut.highest().next()), each);
+            self.respond(Outcome::Ran(self.open_version()), each);
         }
     }
 

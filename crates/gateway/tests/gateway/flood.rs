@@ -1,0 +1,125 @@
+//! Clients that offer more than the cluster can run are slowed, and lose nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidemark_command::Reply;
+use tidemark_dpr::Time;
+use tidemark_gateway::{ConnectionId, Port};
+use tidemark_proto::Outcome;
+
+use crate::rig::Rig;
+
+const STEP_MS: u64 = 10;
+/// The worker runs 50,000 commands a second, and a request costs it as much as one more command.
+const WORK_PER_STEP: isize = 500;
+
+struct Flood {
+    rig: Rig,
+    /// In the order in which the driver reads them.
+    senders: VecDeque<(ConnectionId, Vec<u8>)>,
+    work_left: isize,
+    /// The commands that have been read, and each connection's results.
+    read: usize,
+    results: BTreeMap<ConnectionId, usize>,
+    errors: usize,
+}
+
+impl Flood {
+    fn new() -> Flood {
+        let (senders, results) = Default::default();
+        Flood { rig: Rig::new(), senders, work_left: 0, read: 0, results, errors: 0 }
+    }
+
+    fn add(&mut self, connections: usize, port: Port, key: &str) -> Vec<ConnectionId> {
+        let ids: Vec<_> = (0..connections).map(|_| self.rig.connect_stock(port)).collect();
+        let set = format!("*3\r\n$3\r\nSET\r\n$3\r\n{key}\r\n$160\r\n{}\r\n", "x".repeat(160));
+        self.senders.extend(ids.iter().map(|&id| (id, set.clone().into_bytes())));
+        ids
+    }
+
+    fn step(&mut self) {
+        let Flood { rig, senders, .. } = self;
+        let mut read_bytes = 0;
+        for _ in 0..senders.len() {
+            let (id, command) = &senders[0];
+            if read_bytes < rig.gateway.read_bytes_per_poll(Time(u64::MAX)) {
+                if rig.gateway.wants_input(*id) {
+                    let count = rig.gateway.read_bytes(*id) / command.len();
+                    rig.gateway.handle_input(*id, &command.repeat(count));
+                    (self.read, read_bytes) =
+                        (self.read + count, read_bytes + count * command.len());
+                }
+                senders.rotate_left(1);
+            }
+        }
+        self.work_left = self.work_left.min(0) + WORK_PER_STEP;
+        while self.work_left > 0 && rig.has_requests() {
+            let before = rig.ran;
+            rig.deliver(Outcome::Ran(rig.open_version()), &Reply::Int(1));
+            self.work_left -= 1 + (rig.ran - before) as isize;
+        }
+        rig.commit();
+        rig.confirm();
+        rig.pass_ms(STEP_MS);
+        for &(id, _) in &self.senders {
+            let heard = rig.read(id);
+            let results = heard.iter().filter(|it| *it == ":1").count();
+            *self.results.entry(id).or_default() += results;
+            self.errors += heard.len() - results;
+        }
+    }
+
+    /// Returns the results a second of each of `ids`.
+    fn run(&mut self, seconds: u64, ids: &[ConnectionId]) -> Vec<usize> {
+        self.results.clear();
+        (0..seconds * 1000 / STEP_MS).for_each(|_| self.step());
+        ids.iter().map(|id| self.results[id] / seconds as usize).collect()
+    }
+}
+
+/// Returns a flood that has lasted for longer than a timeout, and its connections.
+fn flood(connections: usize, port: Port) -> (Flood, Vec<ConnectionId>) {
+    let mut flood = Flood::new();
+    let ids = flood.add(connections, port, "{b}");
+    flood.run(5, &ids);
+    (flood, ids)
+}
+
+#[test]
+fn a_flood_keeps_the_rate_shares_it_fairly_and_fails_nothing() {
+    for port in Port::PLAIN {
+        let (mut few, ids) = flood(4, port);
+        let peak: usize = few.run(2, &ids).iter().sum();
+        let (mut many, ids) = flood(1000, port);
+        let mut rates = many.run(10, &ids);
+        rates.sort_unstable();
+        let total: usize = rates.iter().sum();
+        assert_eq!(many.errors, 0, "{port:?}");
+        assert!(total >= peak * 8 / 10, "{port:?}: {total} a second, and {peak} with few");
+        assert!(rates[0] * 2 >= rates[999], "{port:?}: from {} to {}", rates[0], rates[999]);
+        let unrun = many.read - many.rig.ran;
+        assert!(unrun < 3 * total, "{port:?}: {unrun} commands were read ahead");
+    }
+}
+
+#[test]
+fn a_light_client_does_not_queue_behind_a_flood() {
+    let (mut flood, _) = flood(1000, Port::Fast);
+    let (id, ran) = (flood.rig.connect_stock(Port::Fast), flood.rig.ran);
+    flood.rig.send(id, "GET {b}");
+    while flood.rig.hear(id).is_empty() {
+        flood.step();
+    }
+    assert!(flood.rig.ran - ran < 30_000, "it waited for {} commands", flood.rig.ran - ran);
+}
+
+#[test]
+fn a_flood_for_a_shard_that_is_down_leaves_the_others_their_rate() {
+    let mut flood = Flood::new();
+    let sound = flood.add(20, Port::Fast, "{b}");
+    let before: usize = flood.run(2, &sound).iter().sum();
+    flood.rig.set_second_shard_serving(false);
+    flood.add(200, Port::Fast, "{a}");
+    let after: usize = flood.run(8, &sound).iter().sum();
+    assert!(after >= before * 8 / 10, "{after} a second, and {before} before");
+}
