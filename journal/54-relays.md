@@ -13,7 +13,7 @@ Commit p99 was over 2 s. Standbys took over from a leader that was only slow, an
 5. *Relays that only multiplex,* chosen from the config. A link through one is still an ordered stream that may break. So nothing about safety changes,
    and the leader's logic hardly does.
 
-Clients' [trunks](../crates/proto/src/trunk.rs) did not fit: their channels close only all together, and each carries its own copy of a broadcast.
+Clients' trunks did not fit: their channels close only all together, and each carries its own copy of a broadcast.
 
 **What must not happen,** and what prevents it. Each is a story in `sim/tests/relays.rs`.
 

@@ -5,20 +5,23 @@
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
 use tidemark_dpr::{
-    Attempt, ClientId, ClusterId, Edge, SessionId, ShardId, Stamp, Version, WorldLine,
+    Attempt, ClientId, ClusterId, Edge, Incarnation, SessionId, ShardId, Stamp, Version, WorldLine,
 };
 use tidemark_fuzz::{CLIENT_ID, Cluster, command_from};
-use tidemark_proto::trunk::{Channel, Trunks, split};
+use tidemark_proto::channels::{Channels, Role};
 use tidemark_proto::{
-    ClientToWorker, Event, Frames, Message, ReplyLimit, Request, TokenClaim, Trust,
+    ClientToWorker, Event, Frames, Links, Message, ReplyLimit, Request, TokenClaim, Trust,
 };
+
+/// The low bits of the kind of a trunk's frame. The others are zero if it carries data.
+const ENVELOPE: u8 = 4;
 
 #[derive(Arbitrary, Debug)]
 enum Act<'a> {
     Reconnect,
     Wait(u8),
-    /// Makes the link a trunk, and says hello on a channel of it.
-    Channel(u8),
+    /// Makes the link a trunk, and says hello on a channel of it, which may be for another process.
+    Channel(u8, Option<u8>),
     Bytes(&'a [u8]),
     /// Bytes with the right length in front.
     Frame(&'a [u8]),
@@ -66,36 +69,40 @@ fn encode(fields: Fields, lines: &[u8], out: &mut Vec<u8>) {
     request.encode(out);
 }
 
-fn hear(cluster: &mut Cluster, trunks: &mut Trunks, event: Event) {
-    let mut events = vec![event];
-    trunks.receive(cluster.worker.links(), &mut events);
-    cluster.worker.handle_events(cluster.now, &events);
-    trunks.send(cluster.worker.links());
+fn hear(cluster: &mut Cluster, event: Event) {
+    cluster.worker.handle_event(cluster.now, event);
+}
+
+/// What a new trunk begins with, if it has one channel.
+fn trunk_with(frames: &[u8], to: Option<Incarnation>) -> Vec<u8> {
+    let mut links = Links::default();
+    let channel = links.connect_through(([127, 0, 0, 1], 1).into(), to);
+    links.out(channel).extend(frames);
+    Channels::new(Role::Multiplexer).send(&mut links);
+    std::mem::take(links.poll_output().expect("it has dialled").1)
 }
 
 fuzz_target!(|acts: Vec<Act>| {
     let (mut cluster, mut open) = (Cluster::serving(), None);
-    let mut trunks = Trunks::default();
     for act in acts {
         let mut out = Vec::new();
         let link = *open.get_or_insert_with(|| {
             let link = cluster.worker.links().accept();
-            hear(&mut cluster, &mut trunks, Event::Accepted(link, Trust::Client));
+            hear(&mut cluster, Event::Accepted(link, Trust::Client));
             ClientToWorker::Hello { client: ClientId(1), cluster: None }.encode(&mut out);
             link
         });
         match act {
             Act::Reconnect if cluster.worker.links().forget(link) => {
-                hear(&mut cluster, &mut trunks, Event::Closed(link));
+                hear(&mut cluster, Event::Closed(link));
             }
             Act::Reconnect => {}
             Act::Wait(ms) => cluster.wait_ms(ms.into()),
-            Act::Channel(number) => {
+            Act::Channel(number, to) => {
                 let mut hello = Vec::new();
                 ClientToWorker::Hello { client: ClientId(number.into()), cluster: None }
                     .encode(&mut hello);
-                out.clear();
-                Channel((number % 4).into()).carry(&hello, &mut out);
+                out = trunk_with(&hello, to.map(|it| Incarnation(it.into())));
             }
             Act::Bytes(bytes) => out.extend(bytes),
             Act::Frame(body) => out.extend((body.len() as u32).to_le_bytes().iter().chain(body)),
@@ -110,12 +117,17 @@ fuzz_target!(|acts: Vec<Act>| {
                     .encode(&mut out);
             }
         }
-        hear(&mut cluster, &mut trunks, Event::Received(link, out.into()));
+        hear(&mut cluster, Event::Received(link, out.into()));
         cluster.settle();
         open.take_if(|link| !cluster.worker.links().is_open(*link));
     }
     cluster.assert_healthy();
-    for carried in split(&cluster.overheard, &mut Channel::default()) {
-        assert!(Frames(carried.frames).all(|frame| frame.is_ok()));
+    let mut unread = &cluster.overheard[..];
+    while let Some(length) = unread.first_chunk().map(|it| 4 + u32::from_le_bytes(*it) as usize) {
+        let frame = unread.split_off(..length).expect("frames are whole");
+        let is_envelope = frame[4] & 7 == ENVELOPE;
+        let is_data = frame[4] == ENVELOPE;
+        let frames = if is_data { &frame[7..] } else { frame };
+        assert!((is_envelope && !is_data) || Frames(frames).all(|frame| frame.is_ok()));
     }
 });

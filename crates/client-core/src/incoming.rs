@@ -5,6 +5,7 @@
 
 use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{Now, Part, Seq, Time};
+use tidemark_proto::channels::Arrival;
 use tidemark_proto::{
     ClientToWorker, Encoded, Event, Frame, FrameError, Frames, Link, Mirrored, WorkerToClient,
 };
@@ -19,7 +20,11 @@ impl<T> Core<T> {
         self.latest = now.time;
         match event {
             Event::Received(link, bytes) => self.handle_received(now, link, &bytes),
-            Event::Closed(link) => self.lose(now.time, link),
+            Event::Closed(link) => {
+                self.channels.end(link, &mut self.links);
+                self.lose(now.time, link);
+                self.lose_broken_channels(now.time);
+            }
             Event::Accepted(link, _) => self.links.close(link),
         }
     }
@@ -29,6 +34,20 @@ impl<T> Core<T> {
         self.latest = now.time;
         self.suspensions.watch(now, self.max_exposure);
         self.attendance.watch(now);
+        if !self.channels.claims(link, bytes, &mut self.links, || None) {
+            return self.handle_frames(now, link, bytes);
+        }
+        let mut unread = bytes;
+        while let Some(arrival) = self.channels.read(link, &mut unread, &mut self.links) {
+            if let Arrival::Frames(channel, frames) = arrival {
+                self.handle_frames(now, channel, frames);
+            }
+        }
+        self.lose_broken_channels(now.time);
+    }
+
+    #[inline]
+    fn handle_frames(&mut self, now: Now, link: Link, bytes: &[u8]) {
         let handled = if self.subscription.hears(now.time, link, &mut self.links) {
             self.handle_feed(now, bytes)
         } else if self.listener.is_on(link) {

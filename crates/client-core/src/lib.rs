@@ -63,6 +63,7 @@ use table::{Key, Table, Until};
 use tidemark_dpr::{
     ClientId, NodeId, Now, RanAt, Rollback, Session, SessionId, ShardId, Stamp, Time,
 };
+use tidemark_proto::channels::{Channels, Role};
 use tidemark_proto::{
     Figures, Links, NameDigest, Point, Release, RestoreId, TrustedToWorker, View,
 };
@@ -79,6 +80,7 @@ pub struct Core<T> {
     sessions_made: u128,
     chains_sent: NonZeroU32,
     links: Links,
+    channels: Channels,
     subscription: Subscription,
     peers: Peers,
     probes: Probes,
@@ -124,6 +126,7 @@ impl<T> Core<T> {
             sessions_made: 0,
             chains_sent: NonZeroU32::MIN,
             links: Links::default(),
+            channels: Channels::new(Role::Client),
             subscription: Subscription::new(seeds),
             peers: Peers::new(client_id),
             probes: Probes::default(),
@@ -211,6 +214,7 @@ impl<T> Core<T> {
     }
 
     pub fn links(&mut self) -> &mut Links {
+        self.channels.send(&mut self.links);
         &mut self.links
     }
 
@@ -376,6 +380,7 @@ impl<T> Core<T> {
             self.peers.next_deadline(),
             self.probes.next_deadline(),
             self.peers.tunnels.next_deadline(),
+            self.channels.next_deadline(),
             self.listener.next_deadline(),
             self.view().and(self.path_checks.as_ref()).map(PathChecks::next_deadline),
         ];
@@ -419,5 +424,6 @@ impl<T> Core<T> {
         if self.probes.next_deadline().is_some_and(|due| due <= now) {
             self.probes.call_again(now, &self.peers.hello(), &self.subscription, &mut self.links);
         }
+        self.tick_trunks(now);
     }
 }

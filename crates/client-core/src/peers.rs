@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use slab::Slab;
 use tidemark_dpr::{ClientId, ClusterId, Incarnation, Time};
-use tidemark_proto::trunk::entry;
 use tidemark_proto::{
-    ClientToWorker, Link, Links, Member, Release, RestoreId, TrustedToWorker, Tunnels,
+    ClientToWorker, Link, Links, Member, Release, RestoreId, TrustedToWorker, Tunnels, entry,
 };
 
 const FIRST_RECONNECT: Duration = Duration::from_millis(1);

@@ -67,6 +67,25 @@ impl<T> Core<T> {
         }
     }
 
+    #[inline]
+    pub(super) fn lose_broken_channels(&mut self, now: Time) {
+        while let Some((link, _)) = self.channels.poll_broken(&mut self.links) {
+            self.lose(now, link);
+        }
+    }
+
+    /// What has waited for its round through the caller's absence may have been given up, so it is recalled.
+    #[inline]
+    pub(super) fn tick_trunks(&mut self, now: Time) {
+        self.channels.send(&mut self.links);
+        if self.attendance.absence.is_some() {
+            let held = self.channels.gathering();
+            held.into_iter().for_each(|trunk| self.channels.end(trunk, &mut self.links));
+        }
+        self.lose_broken_channels(now);
+        self.channels.tick(now, &mut self.links);
+    }
+
     /// The leader goes on hearing of a broken path that requests take, since moving the shards mends it better.
     #[cold]
     pub(super) fn review_tunnels(&mut self, now: Time) {

@@ -43,9 +43,10 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, Now, Time};
+use tidemark_proto::channels::{self, Arrival, Channels};
 use tidemark_proto::{
     Answer, Class, CoordinatorToNode, CoordinatorToOperator, DiskState, DisputeNote, Event, Frame,
-    Frames, Join, LastReports, Link, Links, RelayChannels, Risk, Trust, Verdict, WorkerId,
+    Frames, Join, LastReports, Link, Links, Risk, Trust, Verdict, WorkerId,
 };
 
 use self::abdications::Abdications;
@@ -86,7 +87,7 @@ pub struct Coordinator {
     /// Those that wait to see whether another run of their node is still going, and since when.
     held_back: BTreeMap<Link, Time>,
     /// Those of them that relays carry.
-    channels: RelayChannels,
+    channels: Channels,
     signs: SignsOfLife,
     /// When, as a standby, it may next tell stopping workers to wait for a leader.
     ask_to_stay_at: Time,
@@ -124,7 +125,7 @@ impl Coordinator {
             newest_links: BTreeMap::new(),
             questioned: BTreeSet::new(),
             held_back: BTreeMap::new(),
-            channels: RelayChannels::default(),
+            channels: Channels::new(channels::Role::Coordinator),
             signs: SignsOfLife::new(),
             ask_to_stay_at: Time::default(),
             last_reports: BTreeMap::new(),
@@ -190,13 +191,40 @@ impl Coordinator {
             Event::Accepted(link, Trust::Peer) => drop(self.visitors.insert(link, None)),
             Event::Accepted(link, Trust::Client) | Event::Closed(link) => self.close(link),
             Event::Received(link, bytes) => {
-                for frame in Frames(&bytes) {
-                    match frame {
-                        _ if !self.visitors.contains_key(&link) => return,
-                        Ok(Frame::Message(message)) => self.handle_message(now, link, message),
-                        _ => self.close(link),
-                    }
+                let trust = || self.visitors.contains_key(&link).then_some(Trust::Peer);
+                match self.channels.claims(link, &bytes, &mut self.links, trust) {
+                    true => self.read_trunk(now, link, &bytes),
+                    false => self.handle_frames(now, link, &bytes),
                 }
+            }
+        }
+    }
+
+    /// A relay's link.
+    fn read_trunk(&mut self, now: Now, trunk: Link, mut unread: &[u8]) {
+        while let Some(arrival) = self.channels.read(trunk, &mut unread, &mut self.links) {
+            // A worker's old link must be gone before its new one joins.
+            self.close_broken_channels();
+            match arrival {
+                Arrival::Opened { link, trust } => {
+                    self.handle_event(now, Event::Accepted(link, trust));
+                }
+                Arrival::Frames(link, frames) => self.handle_frames(now, link, frames),
+                Arrival::Shared(..) | Arrival::Forward(_) => self.close(trunk),
+            }
+        }
+        self.close_broken_channels();
+        if !self.links.is_open(trunk) {
+            self.close(trunk);
+        }
+    }
+
+    fn handle_frames(&mut self, now: Now, link: Link, frames: &[u8]) {
+        for frame in Frames(frames) {
+            match frame {
+                _ if !self.visitors.contains_key(&link) => return,
+                Ok(Frame::Message(message)) => self.handle_message(now, link, message),
+                _ => self.close(link),
             }
         }
     }
@@ -290,6 +318,7 @@ impl Coordinator {
             self.store_timing.log_hang(now.time);
         }
         self.channels.send(&mut self.links);
+        self.close_broken_channels();
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
@@ -441,6 +470,7 @@ impl Coordinator {
         // Workers join again, and so start afresh with whoever leads next.
         for link in std::mem::take(&mut self.visitors).into_keys() {
             self.links.close(link);
+            self.channels.end(link, &mut self.links);
             self.colleagues.remove_listener(link);
         }
     }
@@ -455,7 +485,13 @@ impl Coordinator {
         {
             leader.handle_closed(link, join.worker);
         }
-        let carried: Vec<Link> = self.channels.of(link).collect();
-        carried.into_iter().for_each(|link| self.close(link));
+        self.channels.end(link, &mut self.links);
+        self.close_broken_channels();
+    }
+
+    fn close_broken_channels(&mut self) {
+        while let Some((link, _)) = self.channels.poll_broken(&mut self.links) {
+            self.close(link);
+        }
     }
 }

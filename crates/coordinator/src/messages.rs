@@ -3,8 +3,8 @@
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Now, Time};
 use tidemark_proto::{
-    Bundle, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, Encoded, Link,
-    NameDigest, NamedQuestion, NodeToCoordinator, OperatorToCoordinator, Probe, Risk, SavedReports,
+    CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, Encoded, Link, NameDigest,
+    NamedQuestion, NodeToCoordinator, OperatorToCoordinator, Probe, Risk, SavedReports,
 };
 
 use crate::{Coordinator, Role, wrong_disk};
@@ -43,9 +43,6 @@ impl Coordinator {
     fn handle_node(&mut self, both_clocks: Now, link: Link, message: NodeToCoordinator) {
         let (now, cluster) = (both_clocks.time, self.cluster());
         match (message, &mut self.role) {
-            (NodeToCoordinator::Bundle(bundle), _) => {
-                self.handle_bundle(both_clocks, link, &bundle)
-            }
             (NodeToCoordinator::Alive(_), _) if planted("ignore the heartbeat") => {}
             (NodeToCoordinator::Alive(worker), _) => {
                 self.signs.insert(worker, now);
@@ -153,15 +150,6 @@ impl Coordinator {
             }
             // The rest are for a relay or a leader.
             (NodeToCoordinator::Via(_), _) | (_, Role::Standby(_)) => self.close(link),
-        }
-    }
-
-    fn handle_bundle(&mut self, now: Now, relay: Link, bundle: &Bundle) {
-        if self.links.is_carried(relay) {
-            return self.close(relay);
-        }
-        for event in self.channels.receive(relay, bundle, &mut self.links) {
-            self.handle_event(now, event);
         }
     }
 

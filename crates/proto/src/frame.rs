@@ -15,24 +15,23 @@ pub const MAX_REQUEST_BYTES: usize = 64 << 20;
 /// The most that any frame may take.
 pub const MAX_FRAME_BYTES: usize = 512 << 20;
 
-const LENGTH_BYTES: usize = 4;
+pub(crate) const LENGTH_BYTES: usize = 4;
 const MESSAGE: u8 = 0;
 const REQUEST: u8 = 1;
 const TOKEN_REQUEST: u8 = 2;
 const REPLY: u8 = 3;
-/// Only on a trunk: the frames that follow belong to the channel that this one names.
-const CHANNEL: u8 = 4;
+/// Only on a [trunk](crate::channels).
+pub(crate) const ENVELOPE: u8 = 4;
 /// Above its kind, a request says how many times [`ReplyLimit::NONE`] is halved to give its limit,
 /// and a message gives its [`Message::KIND`].
-const KIND_BITS: u8 = 3;
-const KIND_MASK: u8 = (1 << KIND_BITS) - 1;
+pub(crate) const KIND_BITS: u8 = 3;
+pub(crate) const KIND_MASK: u8 = (1 << KIND_BITS) - 1;
 /// Set beside a request's attempt.
 const ASKS_LAST_CHANGE: u8 = 0x80;
 const IS_NEAR_DEADLINE: u8 = 0x04;
 /// The versions waited lie between those two bits.
 const WAITED_SHIFT: u8 = 3;
 const ATTEMPT_MASK: u8 = IS_NEAR_DEADLINE - 1;
-const CHANNEL_HEAD: [u8; 5] = [3, 0, 0, 0, CHANNEL];
 
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
@@ -410,28 +409,15 @@ pub trait Message: Serialize + DeserializeOwned {
     }
 }
 
+/// How many of these whole frames are replies.
 #[inline]
-pub(crate) fn encode_channel(channel: u16, out: &mut Vec<u8>) {
-    out.extend_from_slice(&CHANNEL_HEAD);
-    out.extend_from_slice(&channel.to_le_bytes());
-}
-
-/// The channel that the first frame names, if it names one, and what follows it.
-#[inline]
-pub(crate) fn channel_at(bytes: &[u8]) -> Option<(u16, &[u8])> {
-    let (channel, rest) = bytes.strip_prefix(&CHANNEL_HEAD)?.split_first_chunk()?;
-    Some((u16::from_le_bytes(*channel), rest))
-}
-
-/// How many bytes of these whole frames come before one that names a channel, and how many replies.
-#[inline]
-pub(crate) fn until_channel(bytes: &[u8]) -> (usize, usize) {
-    let (mut rest, mut replies) = (bytes, 0);
-    while let Some(size) = frame_bytes(rest).filter(|_| !rest.starts_with(&CHANNEL_HEAD)) {
-        replies += usize::from(size > LENGTH_BYTES && rest.get(LENGTH_BYTES) == Some(&REPLY));
-        rest = rest.get(size..).unwrap_or_default();
+pub fn count_replies(mut frames: &[u8]) -> usize {
+    let mut replies = 0;
+    while let Some(size) = frame_bytes(frames) {
+        replies += usize::from(size > LENGTH_BYTES && frames.get(LENGTH_BYTES) == Some(&REPLY));
+        frames = frames.get(size..).unwrap_or_default();
     }
-    (bytes.len() - rest.len(), replies)
+    replies
 }
 
 /// A frame too long to say so is given a length that its receiver will refuse.
@@ -442,7 +428,7 @@ fn length_since(start: usize, out: &[u8]) -> u32 {
 
 /// The size of the frame that `bytes` starts with, once its length has arrived.
 #[inline]
-fn frame_bytes(bytes: &[u8]) -> Option<usize> {
+pub(crate) fn frame_bytes(bytes: &[u8]) -> Option<usize> {
     bytes.first_chunk().map(|length| LENGTH_BYTES + u32::from_le_bytes(*length) as usize)
 }
 

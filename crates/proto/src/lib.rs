@@ -6,9 +6,9 @@
 
 mod backup;
 mod blocking;
-mod bundle;
 mod census;
 mod chains;
+pub mod channels;
 pub mod copy;
 mod copy_quorum;
 mod eras;
@@ -35,7 +35,6 @@ mod stamp;
 mod status;
 mod ticket;
 mod token;
-pub mod trunk;
 mod tunnels;
 mod uptime;
 mod view;
@@ -43,7 +42,6 @@ mod zones;
 
 pub use backup::{BackupAsk, BackupPart, RestoreStep};
 pub use blocking::{BlockingHead, Intent, Pinned, WaiterId};
-pub use bundle::{Bundle, RelayChannel, RelayChannels};
 pub use census::{Census, Figures, KeyCount, Memory};
 pub use chains::{
     ChainClosed, ChainCounts, ChainRequest, CheckRequest, CheckRound, HoldId, HoldRelease,
@@ -54,12 +52,12 @@ pub use copy_quorum::CopyQuorum;
 pub use eras::{EraId, Eras, Point};
 pub use frame::{
     Encoded, Frame, FrameError, Frames, MAX_FRAME_BYTES, MAX_REQUEST_BYTES, Message, Outcome,
-    Pieces, Reply, ReplyLimit, Request, RequestFrame, TokenClaim, whole_frames,
+    Pieces, Reply, ReplyLimit, Request, RequestFrame, TokenClaim, count_replies, whole_frames,
 };
 pub use functions::{FunctionsHeld, FunctionsOffer};
 pub use health::{GatewayReport, Lateness, PathProbe, Probe};
 pub use join::{DiskOrigin, Join};
-pub use links::{Action, Class, Event, Link, Links, Trust};
+pub use links::{Action, Class, Event, Link, Links, Trust, entry};
 pub use listening::{Delivery, Listen, Published};
 pub use loopback::{Endpoint, Loopback};
 pub use mark::{

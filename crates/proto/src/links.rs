@@ -5,8 +5,10 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tidemark_dpr::Incarnation;
 
 use crate::Message;
 
@@ -79,10 +81,14 @@ struct Slot {
     /// If it is not that of most of its owner's links.
     class: Option<Class>,
     is_looped: bool,
-    /// It has no socket of its own, but is a channel of a [trunk](crate::trunk), or a relay's channel.
+    /// It has no socket of its own. A multiplexer's I/O thread carries it, unless it is a channel.
     is_carried: bool,
+    /// Its owner's [`Channels`](crate::channels::Channels) carry it.
     is_channel: bool,
-    /// That trunk's index, at the accepting end, or that of the relay's link.
+    /// What it shares with other channels of its trunk travels once.
+    is_sharing: bool,
+    is_gathered: bool,
+    /// That trunk's index, at the accepting end.
     trunk: Option<u32>,
     out: Vec<u8>,
     /// Requests in `out`.
@@ -104,11 +110,14 @@ pub struct Links {
     /// Takes what is written to a closed link.
     void: Vec<u8>,
     carried: Carried,
+    channels: ChannelNews,
+    /// Whether the driver is to time its next flush, and how long the last that it timed took.
+    flush_time: (bool, Option<Duration>),
     /// The address that a [loopback](crate::Loopback) serves, and the links to it that it has yet to take.
     looped: (Option<SocketAddr>, VecDeque<Link>),
 }
 
-/// What has been done to the links that are carried.
+/// What has been done to the links that a multiplexer carries.
 #[derive(Default)]
 struct Carried {
     /// Whether new links for requests are.
@@ -116,8 +125,24 @@ struct Carried {
     connects: VecDeque<(Link, SocketAddr)>,
     closes: VecDeque<Link>,
     dirty: VecDeque<Link>,
-    /// What channels were sent before that which is now in their buffers. Much of it is shared.
-    texts: VecDeque<(Link, Bytes)>,
+}
+
+/// What has been done to channels.
+#[derive(Default)]
+struct ChannelNews {
+    /// Set if any of the queues may have something.
+    has_any: bool,
+    connects: VecDeque<(Link, SocketAddr, Option<Incarnation>)>,
+    closes: VecDeque<Link>,
+    /// What they were sent before that which is now in their buffers, and whether it is shared.
+    texts: VecDeque<(Link, Bytes, bool)>,
+    dirty: VecDeque<Link>,
+}
+
+/// A link's place in a table by index.
+pub fn entry<T>(table: &mut Vec<Option<T>>, link: Link) -> &mut Option<T> {
+    table.resize_with(table.len().max(link.index() + 1), || None);
+    &mut table[link.index()]
 }
 
 /// For state machines.
@@ -149,9 +174,19 @@ impl Links {
         link
     }
 
+    /// Opens a [channel](crate::channels) on the trunk to `via`, for it to forward if `to` names a process.
+    pub fn connect_through(&mut self, via: SocketAddr, to: Option<Incarnation>) -> Link {
+        let link = self.add_channel(None, false);
+        self.channel_news().connects.push_back((link, via, to));
+        link
+    }
+
     /// Closes a link, and drops whatever has not been sent on it.
     pub fn close(&mut self, link: Link) {
-        if self.is_carried(link) {
+        if self.is_channel(link) {
+            self.retire(link);
+            self.channel_news().closes.push_back(link);
+        } else if self.is_carried(link) {
             self.retire(link);
             self.carried.closes.push_back(link);
         } else if self.forget(link) {
@@ -173,12 +208,13 @@ impl Links {
 
     /// Sends frames that other links are sent too. A relay gets one copy for all its channels.
     pub fn share(&mut self, link: Link, frames: &Bytes) {
-        if !(self.is_open(link) && self.slots[link.index()].is_channel) {
+        if !(self.is_open(link) && self.slots[link.index()].is_sharing) {
             return self.out(link).extend_from_slice(frames);
         }
-        let earlier = std::mem::take(&mut self.slots[link.index()].out);
-        self.carried.texts.extend((!earlier.is_empty()).then(|| (link, earlier.into())));
-        self.carried.texts.push_back((link, frames.clone()));
+        let earlier = std::mem::take(self.out(link));
+        let texts = &mut self.channel_news().texts;
+        texts.extend((!earlier.is_empty()).then(|| (link, earlier.into(), false)));
+        texts.push_back((link, frames.clone(), true));
     }
 
     /// The link's unsent bytes, to append whole frames to.
@@ -195,7 +231,10 @@ impl Links {
                 Some(Class::Control | Class::Log) => &mut self.dirty_ahead,
                 _ => &mut self.dirty,
             };
-            if slot.is_carried { &mut self.carried.dirty } else { dirty }.push_back(link);
+            self.channels.has_any |= slot.is_channel;
+            let carried =
+                if slot.is_channel { &mut self.channels.dirty } else { &mut self.carried.dirty };
+            if slot.is_carried { carried } else { dirty }.push_back(link);
         }
         &mut slot.out
     }
@@ -384,7 +423,7 @@ impl Links {
     }
 }
 
-/// For drivers that carry links on trunks. A hub never hears of those links.
+/// For a multiplexer. A hub never hears of those links.
 impl Links {
     /// Says whether new links for requests are carried. Returns whether they were.
     #[inline]
@@ -392,37 +431,17 @@ impl Links {
         std::mem::replace(&mut self.carried.has_requests, is_so)
     }
 
-    /// Names a channel.
-    pub(crate) fn carry(&mut self) -> Link {
+    fn carry(&mut self) -> Link {
         let link = self.accept();
         self.slots[link.index()].is_carried = true;
         link
-    }
-
-    /// Names a channel of a trunk that was accepted.
-    pub(crate) fn carry_on(&mut self, trunk: Link) -> Link {
-        let link = self.carry();
-        self.slots[link.index()].trunk = Some(trunk.index);
-        link
-    }
-
-    /// Names a channel of a relay's link.
-    pub(crate) fn carry_by(&mut self, relay: Link) -> Link {
-        let link = self.carry_on(relay);
-        self.slots[link.index()].is_channel = true;
-        link
-    }
-
-    /// Take these before the output. The link may have been closed since.
-    pub(crate) fn poll_channel_text(&mut self) -> Option<(Link, Bytes)> {
-        self.carried.texts.pop_front()
     }
 
     pub fn is_carried(&self, link: Link) -> bool {
         self.is_open(link) && self.slots[link.index()].is_carried
     }
 
-    /// A number that links share only if one accepted trunk, or one relay, carries them.
+    /// A number that links share only if one accepted trunk carries them.
     pub fn connection_of(&self, link: Link) -> u32 {
         self.slots[link.index()].trunk.unwrap_or(link.index)
     }
@@ -444,15 +463,97 @@ impl Links {
         loop {
             let link = self.carried.dirty.pop_front()?;
             if self.is_open(link) {
-                let slot = &mut self.slots[link.index()];
-                slot.is_dirty = false;
-                return Some((link, &mut slot.out, std::mem::take(&mut slot.unsent)));
+                return Some(self.take_carried(link));
             }
         }
     }
 
-    /// Returns the empty buffer of a link whose output was taken whole.
+    #[inline]
+    fn take_carried(&mut self, link: Link) -> (Link, &mut Vec<u8>, usize) {
+        let slot = &mut self.slots[link.index()];
+        slot.is_dirty = false;
+        (link, &mut slot.out, std::mem::take(&mut slot.unsent))
+    }
+}
+
+/// For [`Channels`](crate::channels::Channels), which takes connects, closes, texts and output, in that order.
+impl Links {
+    fn is_channel(&self, link: Link) -> bool {
+        self.is_open(link) && self.slots[link.index()].is_channel
+    }
+
+    /// Whether it is a channel whose trunk is written in rounds, so that its batches are not packets.
+    #[inline]
+    pub fn is_gathered(&self, link: Link) -> bool {
+        self.slots[link.index()].is_gathered && self.is_open(link)
+    }
+
+    pub(crate) fn note_gathered(&mut self, link: Link, is_so: bool) {
+        self.slots[link.index()].is_gathered = is_so;
+    }
+
+    pub(crate) fn add_channel(&mut self, trunk: Option<Link>, is_sharing: bool) -> Link {
+        let link = self.carry();
+        let slot = &mut self.slots[link.index()];
+        (slot.is_channel, slot.is_sharing) = (true, is_sharing);
+        slot.trunk = trunk.map(|it| it.index);
+        link
+    }
+
+    fn channel_news(&mut self) -> &mut ChannelNews {
+        self.channels.has_any = true;
+        &mut self.channels
+    }
+
+    #[inline]
+    pub(crate) fn take_channel_news(&mut self) -> bool {
+        std::mem::take(&mut self.channels.has_any)
+    }
+
+    pub(crate) fn poll_channel_connect(
+        &mut self,
+    ) -> Option<(Link, SocketAddr, Option<Incarnation>)> {
+        self.channels.connects.pop_front()
+    }
+
+    pub(crate) fn poll_channel_close(&mut self) -> Option<Link> {
+        self.channels.closes.pop_front()
+    }
+
+    /// The link may have been closed since.
+    pub(crate) fn poll_channel_text(&mut self) -> Option<(Link, Bytes, bool)> {
+        self.channels.texts.pop_front()
+    }
+
+    /// Takes the next channel's buffer, and says how many requests it holds.
+    #[inline]
+    pub(crate) fn poll_channel_output(&mut self) -> Option<(Link, Vec<u8>, usize)> {
+        loop {
+            let link = self.channels.dirty.pop_front()?;
+            if self.is_open(link) {
+                let (_, out, requests) = self.take_carried(link);
+                return Some((link, std::mem::take(out), requests));
+            }
+        }
+    }
+
+    /// Returns that buffer, with whatever could not be sent.
+    #[inline]
     pub(crate) fn give_back(&mut self, link: Link, buffer: Vec<u8>) {
         self.slots[link.index()].out = buffer;
+    }
+
+    /// Asks the driver to time its next flush. Returns the last such time.
+    pub(crate) fn time_next_flush(&mut self) -> Option<Duration> {
+        std::mem::replace(&mut self.flush_time, (true, None)).1
+    }
+
+    #[inline]
+    pub fn wants_flush_time(&self) -> bool {
+        self.flush_time.0
+    }
+
+    pub fn note_flush_time(&mut self, time: Duration) {
+        self.flush_time = (false, Some(time));
     }
 }

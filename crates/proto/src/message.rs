@@ -12,12 +12,12 @@ use tidemark_dpr::{
 };
 
 use crate::{
-    Ack, BackupAsk, BackupPart, Bundle, Census, ChainClosed, ClusterStatus, Deletions, Detour,
-    Dispute, Feed, Figures, FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Job, Join,
-    KeptOffer, LastReports, Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream,
-    Outline, Point, Probe, ProgressReport, Published, Readings, RenewalRequest, RestoreId,
-    RestoreStep, Revision, Risk, SavedReports, Show, StepResults, Steps, StopMirror, Survey, Term,
-    ToMirror, Verdict, WaiterId, WorkerId,
+    Ack, BackupAsk, BackupPart, Census, ChainClosed, ClusterStatus, Deletions, Detour, Dispute,
+    Feed, Figures, FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Job, Join, KeptOffer,
+    LastReports, Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream, Outline, Point,
+    Probe, ProgressReport, Published, Readings, RenewalRequest, RestoreId, RestoreStep, Revision,
+    Risk, SavedReports, Show, StepResults, Steps, StopMirror, Survey, Term, ToMirror, Verdict,
+    WaiterId, WorkerId,
 };
 
 macro_rules! kinds {
@@ -109,8 +109,6 @@ pub enum TrustedToWorker {
     Identify,
     /// To the worker that feeds it.
     GatewayReport(GatewayReport),
-    /// First on a link, from a worker too: pass the rest on to this process, and its answers back.
-    Tunnel(Incarnation),
     /// A gateway of this node, to the worker that feeds it: only a tunnel reaches this process.
     Tunnelled(NodeId, Incarnation),
 }
@@ -183,8 +181,6 @@ pub enum NodeToCoordinator {
     Late(WorkerId, Lateness),
     /// A worker to a relay, first on the link: carry the rest to this coordinator.
     Via(SocketAddr),
-    /// From a relay.
-    Bundle(Bundle),
     /// The coordinator sends this time straight back, in an `Echo`.
     Ping(Time),
     /// A worker passes on the leader's `Survey` to the standbys.
@@ -248,8 +244,6 @@ pub enum CoordinatorToNode {
     Coordinators(ClusterId, Vec<SocketAddr>),
     /// A relay's answer to `Via`: it will, as soon as that coordinator answers it.
     Relaying,
-    /// To a relay.
-    Bundle(Bundle),
     Feed(Feed),
     /// Why this process may not join.
     Refused(String),

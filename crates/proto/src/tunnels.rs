@@ -1,6 +1,6 @@
 //! Reaching a worker through a third node, while the direct path to it is broken.
 //!
-//! A *tunnel* is a link whose frames another worker passes on. Like any link it is an ordered stream that
+//! A *tunnel* is a [channel](crate::channels) that another worker forwards. Like any link it is an ordered stream that
 //! may break, so nothing that uses one need know. Once links to a worker keep failing, it is probed each
 //! second both directly and through a tunnel. Tunnels are used only while that alone is answered, so a
 //! worker that is dead, paused or cut off from everybody is never given one.
@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Incarnation, NodeId, Time};
 
-use crate::{Layout, Link, Links, Member, Probe, TrustedToWorker};
+use crate::{Layout, Link, Links, Member, Probe};
 
 const ROUND_EVERY: Duration = Duration::from_secs(1);
 /// A path counts as working, or as broken, after this many rounds in a row.
@@ -89,7 +89,7 @@ impl Tunnels {
         let suspect = self.suspects.get_mut(&to)?;
         let (tunnels, via) = suspect.tunnels.as_mut().zip(suspect.via)?;
         tunnels.retain(|&link| links.is_open(link));
-        tunnels.push(open_tunnel(via, to, links));
+        tunnels.push(links.connect_through(via, Some(to)));
         tunnels.last().copied()
     }
 
@@ -141,19 +141,13 @@ impl Tunnels {
             }
             it.direct.begin_round(links.connect(it.member.address), links);
             if let Some(via) = it.via {
-                it.indirect.begin_round(open_tunnel(via, process, links), links);
+                it.indirect.begin_round(links.connect_through(via, Some(process)), links);
             }
             true
         });
         given_up.retain(|&link| links.is_open(link));
         given_up
     }
-}
-
-fn open_tunnel(via: SocketAddr, to: Incarnation, links: &mut Links) -> Link {
-    let link = links.connect(via);
-    links.send(link, &TrustedToWorker::Tunnel(to));
-    link
 }
 
 /// Each turn takes another node.

@@ -8,7 +8,7 @@ use tidemark_dpr::{
     SessionId, Stamp, TombstoneLimits, Version, WorldLine,
 };
 use tidemark_log::{MemDisk, SharedLogLimits, Writer};
-use tidemark_proto::trunk::{Channel, Trunks, split};
+use tidemark_proto::channels::{Arrival, Channels, Role};
 use tidemark_proto::{
     Action, BackupAsk, BackupPart, ClientToWorker, CoordinatorToNode, Feed, Frame, Frames, Layout,
     Member, Message, Node, NodeToCoordinator, Outcome, Phase, Placement, Release, RenewalRequest,
@@ -535,44 +535,71 @@ fn subscribing_again_gets_no_second_view() {
     assert_eq!(Frames(&rig.heard()).count(), 1);
 }
 
+/// The dialling end of a trunk to the worker.
+struct Caller {
+    links: Links,
+    channels: Channels,
+    /// The worker's end.
+    trunk: Link,
+}
+
+impl Caller {
+    fn new(rig: &mut Rig, now: Now, trust: Trust, role: Role) -> Caller {
+        let trunk = rig.worker.links().accept();
+        rig.worker.handle_event(now, Event::Accepted(trunk, trust));
+        Caller { links: Links::default(), channels: Channels::new(role), trunk }
+    }
+
+    fn open(&mut self, to: Option<Incarnation>, frames: &[u8]) -> Link {
+        let link = self.links.connect_through(([127, 0, 0, 1], 1).into(), to);
+        self.links.out(link).extend(frames);
+        link
+    }
+
+    fn said(&mut self, now: Now) -> Event {
+        self.channels.tick(now.time, &mut self.links);
+        Event::Received(self.trunk, std::mem::take(self.links.poll_output().unwrap().1).into())
+    }
+
+    /// The frames that the worker has for its channels.
+    fn hear(&mut self, rig: &mut Rig) -> Vec<u8> {
+        let (bytes, mut heard) = (std::mem::take(rig.worker.links().out(self.trunk)), Vec::new());
+        let (trunk, mut unread) = (self.channels.dialled().next().unwrap(), &bytes[..]);
+        while let Some(Arrival::Frames(_, frames)) =
+            self.channels.read(trunk, &mut unread, &mut self.links)
+        {
+            heard.extend(frames);
+        }
+        heard
+    }
+}
+
 #[test]
 fn all_the_channels_of_a_trunk_share_one_bound_on_unsent_replies() {
-    let (mut rig, mut trunks, mut asked) =
-        (Rig::serving(usize::MAX), Trunks::default(), Vec::new());
+    let (mut rig, now) = (Rig::serving(usize::MAX), Now::default());
     rig.ask(1, &format!("setrange text {} x", 4 << 20));
     let mut frames = Vec::new();
     ClientToWorker::Hello { client: ClientId(2), cluster: None }.encode(&mut frames);
     frames.extend(rig.request(2, "get text"));
-    (0..64).for_each(|channel| Channel(channel).carry(&frames, &mut asked));
+    let mut caller = Caller::new(&mut rig, now, Trust::Peer, Role::Multiplexer);
+    (0..64).for_each(|_| _ = caller.open(None, &frames));
+    let other = Event::Received(rig.visitor, rig.request(2, "get text").into());
+    rig.worker.handle_events(now, &[caller.said(now), other]);
 
-    let trunk = rig.worker.links().accept();
-    let mut events =
-        vec![Event::Accepted(trunk, Trust::Peer), Event::Received(trunk, asked.into())];
-    events.push(Event::Received(rig.visitor, rig.request(2, "get text").into()));
-    trunks.receive(rig.worker.links(), &mut events);
-    rig.worker.handle_events(Now::default(), &events);
-    trunks.send(rig.worker.links());
-
-    let unsent = rig.worker.links().out(trunk);
+    let unsent = caller.hear(&mut rig);
     assert!((60 << 20..70 << 20).contains(&unsent.len()), "{} MiB", unsent.len() >> 20);
-    assert_eq!(split(unsent, &mut Channel(0)).map(|it| it.replies).sum::<usize>(), 64);
+    assert_eq!(tidemark_proto::count_replies(&unsent), 64);
     assert!(rig.heard().len() > 4 << 20, "another connection was refused for its sake");
 }
 
 #[test]
 fn a_channel_is_given_no_feed_so_one_connection_cannot_have_a_thousand() {
-    let (mut rig, mut trunks, mut asked) =
-        (Rig::serving(usize::MAX), Trunks::default(), Vec::new());
-    let mut frame = Vec::new();
-    ClientToWorker::Subscribe.encode(&mut frame);
-    Channel(0).carry(&frame, &mut asked);
-    let trunk = rig.worker.links().accept();
-    let mut events =
-        vec![Event::Accepted(trunk, Trust::Client), Event::Received(trunk, asked.into())];
-    trunks.receive(rig.worker.links(), &mut events);
-    rig.worker.handle_events(Now::default(), &events);
-    trunks.send(rig.worker.links());
-    assert!(!rig.worker.links().is_open(trunk));
+    let (mut rig, now) = (Rig::serving(usize::MAX), Now::default());
+    let mut caller = Caller::new(&mut rig, now, Trust::Client, Role::Multiplexer);
+    let link = caller.open(None, &ClientToWorker::Subscribe.to_frame());
+    rig.worker.handle_event(now, caller.said(now));
+    assert_eq!(caller.hear(&mut rig), []);
+    assert!(!caller.links.is_open(link));
 }
 
 #[test]

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use mio::Waker;
 use tidemark_dpr::Now;
-use tidemark_proto::trunk::entry;
-use tidemark_proto::{Event, Link, Links};
+use tidemark_proto::{Event, Link, Links, entry};
 use tidemark_runtime::{Clock, PollingPolicy};
 
 use super::Switchboard;

@@ -4,7 +4,7 @@
 //! its loop, and every worker does the same for it. Those calls are most of the reply time. With a
 //! [`Switchboard`], threads leave their requests in memory for a few *I/O threads*: threads that each
 //! look after some of the workers, and carry everyone's requests to each on one
-//! [trunk](tidemark_proto::trunk). Only requests go this way. The view comes by a thread's own link.
+//! [trunk](tidemark_proto::channels). Only requests go this way. The view comes by a thread's own link.
 
 mod io_thread;
 mod line;

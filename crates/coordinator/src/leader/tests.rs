@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::{Cut, Deps, Incarnation, NodeId, Now, Position, Report, ShardId, Version};
+use tidemark_proto::channels::{Arrival, Channels, Role};
 use tidemark_proto::{
-    Bundle, CoordinatorToNode, CoordinatorToOperator, Event, Feed, Frame, Frames, Join, Link,
-    Links, Member, OperatorToCoordinator, Phase, ProgressReport, RelayChannel, RelayChannels,
-    Settings, ShardReport, ShardState, Stage, Term, Verdict, View, WorkerId,
+    CoordinatorToNode, CoordinatorToOperator, Feed, Frame, Frames, Join, Link, Links, Member,
+    OperatorToCoordinator, Phase, ProgressReport, Settings, ShardReport, ShardState, Stage, Term,
+    Verdict, View, WorkerId,
 };
 
 use super::admission::refusal;
@@ -27,10 +28,45 @@ const WORKERS: u16 = 1000;
 const SHARDS: usize = 8192;
 const TURN: Duration = Duration::from_millis(100);
 
+/// The relays' ends of trunks and channels.
+struct Relays {
+    links: Links,
+    channels: Channels,
+    /// By the leader's end.
+    trunks: BTreeMap<Link, Link>,
+    /// The leader's end of each channel.
+    far_ends: BTreeMap<Link, Link>,
+}
+
+impl Default for Relays {
+    fn default() -> Relays {
+        let (links, trunks, far_ends) = Default::default();
+        Relays { links, channels: Channels::new(Role::Multiplexer), trunks, far_ends }
+    }
+}
+
+impl Relays {
+    /// What these bytes bring to each of the leader's links.
+    fn unpack(&mut self, link: Link, mut bytes: &[u8]) -> Vec<(Link, Vec<u8>)> {
+        let Some(&trunk) = self.trunks.get(&link) else { return vec![(link, bytes.to_vec())] };
+        let arrivals =
+            std::iter::from_fn(|| self.channels.read(trunk, &mut bytes, &mut self.links));
+        let unpack = |arrival| match arrival {
+            Arrival::Frames(near, frames) => (self.far_ends[&near], frames.to_vec()),
+            Arrival::Shared(near, frames) => (self.far_ends[&near], frames.to_vec()),
+            other => panic!("a relay is sent only frames, not {other:?}"),
+        };
+        arrivals.map(unpack).collect()
+    }
+}
+
 struct Rig {
     leader: Leader,
     links: Links,
-    strands: RelayChannels,
+    channels: Channels,
+    relays: Relays,
+    /// How many whole views workers have been sent.
+    views: usize,
     workers: Vec<(Link, WorkerId)>,
     /// Nodes that do not answer as witnesses.
     frozen: Vec<NodeId>,
@@ -113,18 +149,38 @@ impl Rig {
             (link, worker)
         };
         let workers = (0..count).map(join).collect();
-        let (strands, frozen, stuck, asked) = Default::default();
-        Rig { leader, links, strands, workers, frozen, stuck, asked, witness_bytes: 0, now }
+        let (frozen, stuck, asked) = Default::default();
+        let (channels, relays) = (Channels::new(Role::Coordinator), Relays::default());
+        Rig {
+            leader,
+            links,
+            channels,
+            relays,
+            views: 0,
+            workers,
+            frozen,
+            stuck,
+            asked,
+            witness_bytes: 0,
+            now,
+        }
     }
 
     /// Every worker joins again, through one of 32 relays.
     fn take_relays(&mut self) {
+        let Relays { links, channels, trunks, far_ends } = &mut self.relays;
+        let address = ([127, 0, 0, 1], 1).into();
         let relays: Vec<Link> = (0..32).map(|_| self.links.accept()).collect();
+        trunks.extend(relays.iter().map(|&far| (far, channels.dial(address, links))));
         for (nth, (link, worker)) in self.workers.iter_mut().enumerate() {
-            let mut bundle = Bundle::default();
-            bundle.opened.push(RelayChannel(nth as u64));
-            let events = self.strands.receive(relays[nth % 32], &bundle, &mut self.links);
-            let [Event::Accepted(strand, _)] = events[..] else { panic!("it did not open") };
+            let relay = relays[nth % 32];
+            let near = channels.open_on(trunks[&relay], links);
+            let said = std::mem::take(links.out(trunks[&relay]));
+            self.channels
+                .claims(relay, &said, &mut self.links, || Some(tidemark_proto::Trust::Peer));
+            let opened = self.channels.read(relay, &mut &said[..], &mut self.links);
+            let Some(Arrival::Opened { link: strand, .. }) = opened else { panic!("{opened:?}") };
+            far_ends.insert(near, strand);
             let join = self.leader.cx.roster.workers[worker].join.clone().unwrap();
             self.leader.handle_join(self.now.time, strand, join, &mut self.links);
             *link = strand;
@@ -221,15 +277,21 @@ impl Rig {
     fn sent(&mut self) -> BTreeMap<Link, Vec<u8>> {
         let mut sent = BTreeMap::<Link, Vec<u8>>::new();
         loop {
-            self.strands.send(&mut self.links);
+            self.channels.send(&mut self.links);
             let next = || self.links.poll_output().map(|(link, out)| (link, std::mem::take(out)));
             let outputs: Vec<_> = std::iter::from_fn(next).collect();
             if outputs.is_empty() {
                 return sent;
             }
             for (link, bytes) in outputs {
-                let witness_bytes = self.answer(link, &bytes);
-                self.witness_bytes += witness_bytes;
+                for (link, frames) in self.relays.unpack(link, &bytes) {
+                    let witness_bytes = self.answer(link, &frames);
+                    self.witness_bytes += witness_bytes;
+                }
+                if let Some(&trunk) = self.relays.trunks.get(&link) {
+                    let credit = std::mem::take(self.relays.links.out(trunk));
+                    assert_eq!(self.channels.read(link, &mut &credit[..], &mut self.links), None);
+                }
                 sent.entry(link).or_default().extend(bytes);
             }
         }
@@ -240,11 +302,7 @@ impl Rig {
         let mut asked_bytes = 0;
         for message in messages(bytes) {
             match &message {
-                CoordinatorToNode::Bundle(bundle) => {
-                    for (channel, bytes) in bundle.deliveries() {
-                        asked_bytes += self.answer(self.workers[channel.0 as usize].0, bytes);
-                    }
-                }
+                CoordinatorToNode::Feed(Feed::Whole(_)) => self.views += 1,
                 CoordinatorToNode::Show(show) => {
                     let &(_, worker) = self.workers.iter().find(|it| it.0 == link).unwrap();
                     self.asked.insert(worker.node);
@@ -424,18 +482,11 @@ fn workers_behind_relays_all_get_the_whole_view_at_once_from_one_copy_for_each_r
     let mut rig = Rig::founded();
     (0..150).for_each(|_| drop(rig.turn()));
     rig.take_relays();
+    rig.views = 0;
     rig.workers.iter().for_each(|&(link, _)| rig.leader.handle_get_view(link, &mut rig.links));
     let sent = rig.turn();
     assert!(sent.len() == 32 && sent.values().map(Vec::len).sum::<usize>() < 8_000_000);
-    let views_in = |message| match message {
-        CoordinatorToNode::Bundle(bundle) => {
-            let is_view = |message| matches!(message, CoordinatorToNode::Feed(Feed::Whole(_)));
-            bundle.deliveries().filter(|it| messages(it.1).any(is_view)).count()
-        }
-        other => panic!("{other:?} is not a bundle"),
-    };
-    let views = sent.values().flat_map(|bytes| messages(bytes)).map(views_in);
-    assert_eq!(views.sum::<usize>(), usize::from(WORKERS));
+    assert_eq!(rig.views, usize::from(WORKERS));
 }
 
 #[test]

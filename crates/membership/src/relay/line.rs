@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::reached;
-use tidemark_proto::{Bundle, Lateness, Link, Links, NodeToCoordinator, RelayChannel, WorkerId};
+use tidemark_proto::channels::{Channels, WINDOW_BYTES};
+use tidemark_proto::{Lateness, Link, Links, NodeToCoordinator, WorkerId};
 
 use crate::path_probe::PeriodicProbe;
 
-/// The least time between two bundles, and so the most that one delays a report.
-const BUNDLE_GAP: Duration = Duration::from_millis(5);
+/// The least time between two writes of what workers have said, and so the most that one delays a report.
+const WRITE_GAP: Duration = Duration::from_millis(5);
 /// Heartbeats' signs leave with the echoes, so these must be frequent.
 const ECHOES_PER_LEASE: u32 = 12;
 pub(crate) const MAX_ECHO_GAP: Duration = Duration::from_millis(50);
@@ -25,12 +26,14 @@ const MIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_DOUBLINGS: u32 = 2;
 /// What one channel may have waiting for a coordinator that is down.
 const MAX_WAITING_BYTES: usize = 64 << 10;
+/// The same, for one that gives it no credit.
+const MAX_BLOCKED_BYTES: usize = 16 * WINDOW_BYTES;
 
+#[derive(Default)]
 struct Carried {
-    link: Link,
     unsent: Vec<u8>,
-    /// Whether the coordinator has been told of it. It then ends with the connection.
-    is_opened: bool,
+    /// Opened with its first frames. It then ends with the connection.
+    channel: Option<Link>,
 }
 
 struct Connection {
@@ -44,13 +47,15 @@ pub(super) struct Line {
     pub address: SocketAddr,
     pub probe: PeriodicProbe,
     connection: Option<Connection>,
-    channels: BTreeMap<RelayChannel, Carried>,
-    closed: Vec<RelayChannel>,
+    /// By the worker's link.
+    carried: BTreeMap<Link, Carried>,
+    /// The worker's link, by channel.
+    workers: BTreeMap<Link, Link>,
     signs: BTreeSet<WorkerId>,
     freeing: BTreeSet<WorkerId>,
     late: BTreeMap<WorkerId, Lateness>,
     has_news: bool,
-    bundle_at: Time,
+    write_at: Time,
     echo_at: Time,
     echo_gap: Duration,
     timeout: Duration,
@@ -64,13 +69,13 @@ impl Line {
             address,
             probe: PeriodicProbe::default(),
             connection: None,
-            channels: BTreeMap::new(),
-            closed: Vec::new(),
+            carried: BTreeMap::new(),
+            workers: BTreeMap::new(),
             signs: BTreeSet::new(),
             freeing: BTreeSet::new(),
             late: BTreeMap::new(),
             has_news: false,
-            bundle_at: Time::default(),
+            write_at: Time::default(),
             echo_at: Time::default(),
             echo_gap,
             timeout: echo_gap + (lease / SILENT_SHARE_OF_LEASE).max(MIN_TIMEOUT),
@@ -86,23 +91,28 @@ impl Line {
         self.connection.as_ref().filter(|it| it.echoed.is_some()).map(|it| it.link)
     }
 
-    pub fn open(&mut self, channel: RelayChannel, link: Link) {
-        self.channels.insert(channel, Carried { link, unsent: Vec::new(), is_opened: false });
-    }
-
     /// Returns whether there was room.
-    pub fn carry(&mut self, channel: RelayChannel, frames: &[u8]) -> bool {
-        let unsent = &mut self.channels.get_mut(&channel).expect("its link is open").unsent;
+    pub fn carry(&mut self, worker: Link, frames: &[u8], links: &mut Links) -> bool {
+        let is_answered = self.answered_link().is_some();
+        let Carried { unsent, channel } = self.carried.entry(worker).or_default();
         unsent.extend_from_slice(frames);
         self.has_news = true;
-        unsent.len() <= MAX_WAITING_BYTES || self.answered_link().is_some()
+        match *channel {
+            Some(channel) => links.out(channel).len() <= MAX_BLOCKED_BYTES,
+            None => unsent.len() <= MAX_WAITING_BYTES || is_answered,
+        }
     }
 
-    pub fn close(&mut self, channel: RelayChannel) {
-        if self.channels.remove(&channel).is_some_and(|carried| carried.is_opened) {
-            self.closed.push(channel);
-            self.has_news = true;
+    pub fn close(&mut self, worker: Link, links: &mut Links) {
+        if let Some(channel) = self.carried.remove(&worker).and_then(|it| it.channel) {
+            self.workers.remove(&channel);
+            links.close(channel);
         }
+    }
+
+    /// The link of the worker that a channel stands for.
+    pub fn worker_on(&self, channel: Link) -> Option<Link> {
+        self.workers.get(&channel).copied()
     }
 
     pub fn note_sign(&mut self, worker: WorkerId) {
@@ -115,20 +125,6 @@ impl Line {
 
     pub fn note_lateness(&mut self, worker: WorkerId, lateness: Lateness) {
         self.late.insert(worker, lateness);
-    }
-
-    /// Passes a bundle on. Returns the links that the coordinator has closed.
-    pub fn deliver(&mut self, bundle: &Bundle, links: &mut Links) -> Vec<Link> {
-        for (channel, frames) in bundle.deliveries() {
-            if let Some(carried) = self.channels.get(&channel) {
-                links.out(carried.link).extend_from_slice(frames);
-            }
-        }
-        bundle
-            .closed
-            .iter()
-            .filter_map(|channel| Some(self.channels.remove(channel)?.link))
-            .collect()
     }
 
     pub fn handle_echo(&mut self, sent: Time) {
@@ -147,29 +143,25 @@ impl Line {
         })
     }
 
-    /// Forgets the connection. Returns the links that must break with it.
-    pub fn hang_up(&mut self) -> Vec<Link> {
+    pub fn hang_up(&mut self) {
         self.unanswered_dials += u32::from(self.answered_link().is_none());
         self.connection = None;
-        self.closed.clear();
-        let (broken, waiting): (BTreeMap<_, _>, _) =
-            std::mem::take(&mut self.channels).into_iter().partition(|(_, it)| it.is_opened);
-        self.channels = waiting;
-        broken.into_values().map(|carried| carried.link).collect()
     }
 
     /// A relay that no worker uses leaves the coordinators alone.
-    pub fn send(&mut self, now: Time, is_used: bool, links: &mut Links) {
-        if let Some(link) = self.answered_link().filter(|_| self.has_news && now >= self.bundle_at)
-        {
+    pub fn send(&mut self, now: Time, is_used: bool, channels: &mut Channels, links: &mut Links) {
+        if let Some(link) = self.answered_link().filter(|_| self.has_news && now >= self.write_at) {
             reached("relay: sends a bundle");
-            links.send(link, &NodeToCoordinator::Bundle(self.take_bundle()));
-            (self.has_news, self.bundle_at) = (false, now + BUNDLE_GAP);
+            self.write_unsent(link, channels, links);
+            (self.has_news, self.write_at) = (false, now + WRITE_GAP);
         }
         if is_used && now >= self.echo_at {
             self.echo_at = now + self.echo_gap;
-            let dial =
-                || Connection { link: links.connect(self.address), echoed: None, dialled: now };
+            let dial = || Connection {
+                link: channels.dial(self.address, links),
+                echoed: None,
+                dialled: now,
+            };
             let link = self.connection.get_or_insert_with(dial).link;
             for worker in std::mem::take(&mut self.signs) {
                 links.send(link, &NodeToCoordinator::Alive(worker));
@@ -185,20 +177,15 @@ impl Line {
     }
 
     pub fn next_deadline(&self, is_used: bool) -> Option<Time> {
-        let bundle_at = self.answered_link().filter(|_| self.has_news).map(|_| self.bundle_at);
-        bundle_at.into_iter().chain(is_used.then_some(self.echo_at)).min()
+        let write_at = self.answered_link().filter(|_| self.has_news).map(|_| self.write_at);
+        write_at.into_iter().chain(is_used.then_some(self.echo_at)).min()
     }
 
-    fn take_bundle(&mut self) -> Bundle {
-        let mut bundle = Bundle::default();
-        for (&channel, carried) in self.channels.iter_mut().filter(|(_, it)| !it.unsent.is_empty())
-        {
-            if !std::mem::replace(&mut carried.is_opened, true) {
-                bundle.opened.push(channel);
-            }
-            bundle.add(channel, std::mem::take(&mut carried.unsent).into());
+    fn write_unsent(&mut self, trunk: Link, channels: &mut Channels, links: &mut Links) {
+        for (&worker, carried) in self.carried.iter_mut().filter(|(_, it)| !it.unsent.is_empty()) {
+            let channel = *carried.channel.get_or_insert_with(|| channels.open_on(trunk, links));
+            self.workers.insert(channel, worker);
+            channels.write(channel, &std::mem::take(&mut carried.unsent), 0, links);
         }
-        bundle.closed = std::mem::take(&mut self.closed);
-        bundle
     }
 }

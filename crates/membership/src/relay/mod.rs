@@ -1,7 +1,7 @@
 //! A relay stands between a few dozen workers and the coordinators, to save those packets.
 //!
-//! It only multiplexes. What its workers say within a few milliseconds leaves as one
-//! [`Bundle`](tidemark_proto::Bundle), and what a coordinator says to all of them comes as one copy.
+//! It only multiplexes. What its workers say within a few milliseconds leaves in one write, on
+//! [channels](tidemark_proto::channels), and what a coordinator says to all of them comes as one copy.
 //! Each link stays an ordered stream that may break at any time, which is all that leases and
 //! fencing ask of a network. So a relay holds nothing that matters, and a worker that loses one
 //! dials another.
@@ -15,9 +15,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::Time;
+use tidemark_proto::channels::{Arrival, Channels, Role};
 use tidemark_proto::{
-    Class, CoordinatorToNode, Event, Frames, Link, Links, NodeToCoordinator, Probe, RelayChannel,
-    Trust,
+    Class, CoordinatorToNode, Event, Frames, Link, Links, NodeToCoordinator, Probe, Trust,
 };
 
 use self::line::Line;
@@ -31,7 +31,7 @@ enum Visitor {
     /// A heartbeat, with when its oldest unanswered sign came, and when it says that it sent that.
     Signed(Time, Time),
     /// A worker's link to the coordinator on this line.
-    Carried(usize, RelayChannel),
+    Carried(usize),
 }
 
 pub struct Relay {
@@ -43,7 +43,7 @@ pub struct Relay {
     /// One to each coordinator.
     lines: Vec<Line>,
     lease: Duration,
-    next_channel: RelayChannel,
+    channels: Channels,
 }
 
 impl Relay {
@@ -55,7 +55,7 @@ impl Relay {
             probe_at: Time::default(),
             lines: coordinators.iter().map(|&address| Line::new(address, lease)).collect(),
             lease,
-            next_channel: RelayChannel(0),
+            channels: Channels::new(Role::Multiplexer),
         }
     }
 
@@ -82,8 +82,10 @@ impl Relay {
             if let Some(link) = self.lines[line].silent_link(now) {
                 self.close(link);
             }
-            self.lines[line].send(now, !self.visitors.is_empty(), &mut self.links);
+            let is_used = !self.visitors.is_empty();
+            self.lines[line].send(now, is_used, &mut self.channels, &mut self.links);
         }
+        self.channels.send(&mut self.links);
         if now >= self.probe_at {
             self.probe_at = now + self.lease / SIGNS_PER_LEASE;
             self.review_probes();
@@ -107,8 +109,8 @@ impl Relay {
     fn hear_worker(&mut self, now: Time, link: Link, bytes: &[u8]) {
         let mut frames = Frames(bytes);
         while let Some(visitor) = self.visitors.get_mut(&link).filter(|_| !frames.0.is_empty()) {
-            if let Visitor::Carried(line, channel) = *visitor {
-                if !self.lines[line].carry(channel, frames.0) {
+            if let Visitor::Carried(line) = *visitor {
+                if !self.lines[line].carry(link, frames.0, &mut self.links) {
                     self.close(link);
                 }
                 return;
@@ -146,34 +148,45 @@ impl Relay {
         let Some(line) = self.lines.iter().position(|line| line.address == coordinator) else {
             return self.close(link);
         };
-        let channel = self.next_channel;
-        self.next_channel.0 += 1;
-        self.lines[line].open(channel, link);
-        self.visitors.insert(link, Visitor::Carried(line, channel));
+        self.visitors.insert(link, Visitor::Carried(line));
         self.links.send(link, &CoordinatorToNode::Relaying);
     }
 
-    fn hear_coordinator(&mut self, line: usize, link: Link, bytes: &[u8]) {
-        let mut frames = Frames(bytes);
-        while !frames.0.is_empty() {
-            match frames.next_message() {
-                Some(CoordinatorToNode::Bundle(bundle)) => {
-                    let closed = self.lines[line].deliver(&bundle, &mut self.links);
-                    closed.into_iter().for_each(|link| self.close(link));
-                }
-                Some(CoordinatorToNode::Coordinators(_, addresses)) => {
-                    for address in addresses {
-                        if self.lines.iter().all(|known| known.address != address) {
-                            self.lines.push(Line::new(address, self.lease));
-                        }
+    fn hear_coordinator(&mut self, line: usize, trunk: Link, mut unread: &[u8]) {
+        while let Some(arrival) = self.channels.read(trunk, &mut unread, &mut self.links) {
+            match arrival {
+                Arrival::Frames(link, frame) if link == trunk => self.hear_own(line, trunk, frame),
+                Arrival::Frames(channel, frames) => self.pass_on(line, channel, frames),
+                Arrival::Shared(channel, frames) => self.pass_on(line, channel, &frames),
+                Arrival::Opened { .. } | Arrival::Forward(_) => unreachable!("it dialled"),
+            }
+        }
+        if !self.links.is_open(trunk) {
+            self.close(trunk);
+        }
+        self.close_broken_channels();
+    }
+
+    fn pass_on(&mut self, line: usize, channel: Link, frames: &[u8]) {
+        if let Some(worker) = self.lines[line].worker_on(channel) {
+            self.links.out(worker).extend_from_slice(frames);
+        }
+    }
+
+    fn hear_own(&mut self, line: usize, trunk: Link, frame: &[u8]) {
+        match Frames(frame).next_message() {
+            Some(CoordinatorToNode::Coordinators(_, addresses)) => {
+                for address in addresses {
+                    if self.lines.iter().all(|known| known.address != address) {
+                        self.lines.push(Line::new(address, self.lease));
                     }
                 }
-                Some(CoordinatorToNode::Echo(sent)) => {
-                    self.lines[line].handle_echo(sent);
-                    self.answer_signs(sent);
-                }
-                _ => return self.close(link),
             }
+            Some(CoordinatorToNode::Echo(sent)) => {
+                self.lines[line].handle_echo(sent);
+                self.answer_signs(sent);
+            }
+            _ => self.close(trunk),
         }
     }
 
@@ -192,10 +205,20 @@ impl Relay {
     fn close(&mut self, link: Link) {
         self.links.close(link);
         self.heartbeats.remove(&link);
-        if let Some(Visitor::Carried(line, channel)) = self.visitors.remove(&link) {
-            self.lines[line].close(channel);
+        if let Some(Visitor::Carried(line)) = self.visitors.remove(&link) {
+            self.lines[line].close(link, &mut self.links);
         } else if let Some(line) = self.lines.iter_mut().find(|line| line.is_on(link)) {
-            line.hang_up().into_iter().for_each(|link| self.close(link));
+            line.hang_up();
+            self.channels.end(link, &mut self.links);
+            self.close_broken_channels();
+        }
+    }
+
+    fn close_broken_channels(&mut self) {
+        while let Some((channel, _)) = self.channels.poll_broken(&mut self.links) {
+            if let Some(worker) = self.lines.iter().find_map(|line| line.worker_on(channel)) {
+                self.close(worker);
+            }
         }
     }
 }

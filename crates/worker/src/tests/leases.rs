@@ -130,44 +130,52 @@ fn a_durable_read_that_gets_no_grant_is_refused_when_the_lease_ends() {
     assert_eq!(outcomes(&mut rig), [Outcome::Held, Outcome::Busy]);
 }
 
-fn accept(rig: &mut Rig, now: Now) -> Link {
-    let link = rig.worker.links().accept();
-    rig.worker.handle_event(now, Event::Accepted(link, Trust::Peer));
-    link
-}
-
-/// Returns its far half.
-fn open_tunnel(rig: &mut Rig, now: Now, near: Link) -> Option<Link> {
+/// Asks the worker to forward a channel. Returns the trunk that it dials for that.
+fn forward(rig: &mut Rig, now: Now, caller: &mut Caller) -> Option<Link> {
     while rig.worker.links().poll_action().is_some() {}
-    let ask = TrustedToWorker::Tunnel(Incarnation(1)).to_frame();
-    rig.worker.handle_event(now, Event::Received(near, ask));
+    let write = rig.request(1, "set save old");
+    caller.open(Some(Incarnation(1)), &write);
+    rig.worker.handle_event(now, caller.said(now));
     match rig.worker.links().poll_action() {
         Some(Action::Connect(far, _)) => Some(far),
         _ => None,
     }
 }
 
+fn has_passed_on(rig: &mut Rig, far: Link, text: &[u8]) -> bool {
+    rig.worker.links().out(far).windows(text.len()).any(|it| it == text)
+}
+
 #[test]
-fn a_tunnel_passes_nothing_on_once_the_lease_has_lapsed() {
-    for (now, passes) in [(at(900, 900), true), (at(1300, 1300), false), (at(202, 1300), false)] {
-        let mut rig = serving();
-        renew(&mut rig, at(200, 200));
-        let near = accept(&mut rig, at(201, 201));
-        let far = open_tunnel(&mut rig, at(201, 201), near).unwrap();
-        let write = rig.request(1, "set save old");
-        rig.worker.handle_event(now, Event::Received(near, write.into()));
-        assert_eq!(!rig.worker.links().out(far).is_empty(), passes);
-        assert_eq!([near, far].map(|link| rig.worker.links().is_open(link)), [passes; 2]);
+fn a_forwarder_passes_on_nothing_that_it_reads_or_holds_once_its_lease_has_lapsed() {
+    for (now, passes) in [(at(900, 900), true), (at(1300, 1300), false), (at(203, 1300), false)] {
+        for has_more in [false, true] {
+            let mut rig = serving();
+            renew(&mut rig, at(200, 200));
+            let mut caller = Caller::new(&mut rig, at(201, 201), Trust::Client, Role::Client);
+            let far = forward(&mut rig, at(201, 201), &mut caller).unwrap();
+            assert!(!has_passed_on(&mut rig, far, b"old"), "it waits for its round");
+            if has_more {
+                caller.open(Some(Incarnation(1)), &rig.request(1, "set save older"));
+                rig.worker.handle_event(now, caller.said(now));
+            }
+            rig.worker.tick(now);
+            assert_eq!(has_passed_on(&mut rig, far, b"old"), passes);
+            assert_eq!(has_passed_on(&mut rig, far, b"older"), passes && has_more);
+            let are_open = [caller.trunk, far].map(|link| rig.worker.links().is_open(link));
+            assert_eq!(are_open, [passes; 2]);
+        }
     }
 }
 
 #[test]
-fn a_new_lease_opens_no_tunnel_on_a_link_that_waited_for_it() {
+fn a_new_lease_forwards_nothing_for_a_trunk_that_waited_for_it() {
     let mut rig = serving();
-    let waiting = [at(1, 1), at(1300, 1300)].map(|now| accept(&mut rig, now));
+    let call = |rig: &mut Rig, now| Caller::new(rig, now, Trust::Peer, Role::Client);
+    let waiting = [at(1, 1), at(1300, 1300)].map(|now| call(&mut rig, now));
     renew(&mut rig, at(1300, 1300));
     let now = at(1301, 1301);
-    assert_eq!(waiting.map(|link| open_tunnel(&mut rig, now, link)), [None; 2]);
-    let new = accept(&mut rig, now);
-    assert!(open_tunnel(&mut rig, now, new).is_some());
+    assert_eq!(waiting.map(|mut caller| forward(&mut rig, now, &mut caller)), [None; 2]);
+    let mut new = call(&mut rig, now);
+    assert!(forward(&mut rig, now, &mut new).is_some());
 }
