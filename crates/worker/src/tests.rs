@@ -20,6 +20,7 @@ use super::*;
 
 mod attempts;
 mod chains;
+mod held_replies;
 mod holds;
 mod leases;
 mod logs;
@@ -181,6 +182,7 @@ impl Rig {
             asks_last_change: false,
             versions_waited: self.versions_waited,
             is_near_deadline: false,
+            is_plain: false,
             reply_limit: self.reply_limit,
             token: self.has_token.then_some(TokenClaim { session: self.session, number, made_in }),
             commands: &commands,

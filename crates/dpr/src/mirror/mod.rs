@@ -1,9 +1,9 @@
 //! Mirrors, which let the cut pass a silent machine.
 //!
 //! A shard's owner divides each version into numbered [`Part`]s, and *streams* them to a [`Mirror`]
-//! on another machine. It replies at once, with the [`Seq`] of the part that holds the operation. A
-//! session sends its next request only once the mirror has acknowledged that, or it is committed. So
-//! nothing on any other shard depends on what the mirror lacks.
+//! on another machine. A reply names the [`Seq`] of the part that holds the operation. A session sends
+//! its next request only once the mirror has acknowledged that, or it is committed. So nothing on any
+//! other shard depends on what the mirror lacks. The owner usually holds the reply until then.
 //!
 //! When the owner falls silent, the leader stops the mirror, which persists all that it has and makes
 //! an [`Offer`]. That meets every dependency on the shard, so the other shards go on committing.
