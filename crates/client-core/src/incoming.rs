@@ -74,6 +74,7 @@ impl<T> Core<T> {
             return Ok(());
         };
         let (mut unread, mut ahead, mut replies) = (Frames(bytes), Frames(bytes), 0);
+        let mut advice = None;
         (0..LOOKAHEAD).for_each(|_| self.prefetch_next(&mut ahead));
         while !unread.0.is_empty() {
             let from = unread.0;
@@ -89,6 +90,7 @@ impl<T> Core<T> {
             {
                 match decode(message)? {
                     WorkerToClient::ChainClosed(closed) => self.handle_chain_closed(now, closed),
+                    WorkerToClient::Hops(size) => advice = Some(size),
                     WorkerToClient::Wake(waiter) => self.handle_wake(link, waiter),
                     WorkerToClient::ListingAge(number, age) => self.posted.note_age(number, age),
                     WorkerToClient::Clients(number, lines) if number > self.posted.list.0 => {
@@ -100,6 +102,12 @@ impl<T> Core<T> {
         }
         self.links.note_replies(link, replies);
         self.peers.answered(peer);
+        if self.peers.has_entry(peer) {
+            self.meter.count_two_hop_replies(replies);
+        }
+        if let Some(size) = advice {
+            self.take_advice(now, peer, size);
+        }
         Ok(())
     }
 

@@ -16,6 +16,7 @@ mod admission;
 mod call;
 mod chains;
 mod direct;
+mod entries;
 mod gaps;
 mod incoming;
 mod lane;
@@ -381,6 +382,7 @@ impl<T> Core<T> {
             self.probes.next_deadline(),
             self.peers.tunnels.next_deadline(),
             self.channels.next_deadline(),
+            self.peers.entries.review_at,
             self.listener.next_deadline(),
             self.view().and(self.path_checks.as_ref()).map(PathChecks::next_deadline),
         ];

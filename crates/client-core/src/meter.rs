@@ -87,6 +87,10 @@ pub struct Meter {
 }
 
 impl Meter {
+    pub fn count_two_hop_replies(&mut self, replies: usize) {
+        self.readings.two_hop_replies += replies as u64;
+    }
+
     /// Whether to time the request that has just been handed in.
     #[inline]
     pub fn picks(&mut self) -> bool {

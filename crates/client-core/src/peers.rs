@@ -2,16 +2,24 @@
 //!
 //! A client at a multiplexer may have two, one carried and one of its own. New requests take the
 //! kind that its driver last chose, and replies come back on either. They are given up together.
+//!
+//! A worker that asks for two hops is reached through an [entry](super::entries). If that cannot reach it,
+//! or no entry works, the client goes directly for a while. Only direct links say that a path is broken.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use slab::Slab;
+use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClientId, ClusterId, Incarnation, Time};
+use tidemark_proto::channels::Broken;
 use tidemark_proto::{
-    ClientToWorker, Link, Links, Member, Release, RestoreId, TrustedToWorker, Tunnels, entry,
+    ClientToWorker, GroupSize, Link, Links, Member, Release, RestoreId, TrustedToWorker, Tunnels,
+    entry,
 };
+
+use super::entries::Entries;
 
 const FIRST_RECONNECT: Duration = Duration::from_millis(1);
 const LONGEST_RECONNECT: Duration = Duration::from_millis(100);
@@ -26,6 +34,9 @@ const MAX_RELEASES: usize = 256;
 const MAX_ABANDONED_BYTES: usize = 4 << 20;
 /// A worker is unreachable once its links have broken for this long with no answer, and no longer gap.
 const UNREACHABLE_AFTER: Duration = Duration::from_secs(3);
+/// Entries are tried for this long. The client then goes directly for as long, and twice that next time.
+const ENTRY_TRIAL: Duration = Duration::from_secs(2);
+const MAX_DIRECT_DOUBLINGS: u32 = 5;
 /// About what a request takes beyond its commands.
 const REQUEST_HEAD_BYTES: usize = 64;
 
@@ -49,6 +60,20 @@ struct Peer {
     abandoned_bytes: usize,
     releases: Vec<Release>,
     releases_go_at: Time,
+    two_hops: TwoHops,
+}
+
+#[derive(Default)]
+struct TwoHops {
+    /// Set while new links are to take them.
+    size: Option<GroupSize>,
+    /// That of the present link.
+    entry: Option<Member>,
+    /// Since when entries have failed, with no answer in between.
+    failing_since: Option<Time>,
+    /// The worker's advice is not taken before then.
+    direct_until: Time,
+    doublings: u32,
 }
 
 impl Peer {
@@ -61,6 +86,7 @@ impl Peer {
     }
 
     fn hang_up(&mut self, links: &mut Links) {
+        self.two_hops.entry = None;
         self.link.take().into_iter().chain(self.unused.take()).for_each(|link| links.close(link));
     }
 }
@@ -70,6 +96,7 @@ pub struct Peers {
     cluster: Option<ClusterId>,
     pub restore: Option<RestoreId>,
     pub tunnels: Tunnels,
+    pub entries: Entries,
     peers: Slab<Peer>,
     by_member: BTreeMap<(SocketAddr, Incarnation), PeerId>,
     by_link: Vec<Option<PeerId>>,
@@ -83,6 +110,7 @@ impl Peers {
             cluster: None,
             restore: None,
             tunnels: Tunnels::default(),
+            entries: Entries::new(client),
             peers: Slab::new(),
             by_member: BTreeMap::new(),
             by_link: Vec::new(),
@@ -113,6 +141,7 @@ impl Peers {
                 abandoned_bytes: 0,
                 releases: Vec::new(),
                 releases_go_at: Time(0),
+                two_hops: TwoHops::default(),
             }))
         })
     }
@@ -191,7 +220,8 @@ impl Peers {
         let link = self.peer(id).link.unwrap_or_else(|| {
             let Peer { address, incarnation, .. } = *self.peer(id);
             let tunnel = self.tunnels.connect(incarnation, links);
-            let link = tunnel.unwrap_or_else(|| links.connect_for_requests(address));
+            let link = tunnel.or_else(|| self.connect_by_entry(id, links));
+            let link = link.unwrap_or_else(|| links.connect_for_requests(address));
             links.send(link, &self.hello());
             links.send(link, &ClientToWorker::RequestsFor(incarnation));
             if let Some(id) = self.restore {
@@ -207,8 +237,76 @@ impl Peers {
         link
     }
 
+    fn connect_by_entry(&mut self, id: PeerId, links: &mut Links) -> Option<Link> {
+        let size = self.peer(id).two_hops.size?;
+        let (link, entry) = self.entries.connect(self.member(id), size, links);
+        self.peer(id).two_hops.entry = Some(entry);
+        Some(link)
+    }
+
+    /// Call it after [`keep_only`](Self::keep_only). Returns the entries that have gone.
+    pub fn regroup(&mut self) -> Vec<Member> {
+        self.entries.follow(self.by_member.values().map(|&id| self.member(id)).collect())
+    }
+
+    #[inline]
+    pub fn has_entry(&self, id: PeerId) -> bool {
+        self.peers[id.0].two_hops.entry.is_some()
+    }
+
+    /// The entries through which replies are owed.
+    pub fn owing_entries(&self, links: &Links) -> Vec<Member> {
+        let owes = |peer: &&Peer| {
+            peer.link.iter().chain(&peer.unused).any(|&it| links.is_owed_replies(it))
+        };
+        let mut entries = Vec::new();
+        for entry in
+            self.peers.iter().map(|it| it.1).filter(owes).filter_map(|it| it.two_hops.entry)
+        {
+            entries.extend((!entries.contains(&entry)).then_some(entry));
+        }
+        entries
+    }
+
+    /// Takes a worker's word on how to reach it. Returns whether that has closed its links.
+    pub fn take_advice(
+        &mut self,
+        now: Time,
+        id: PeerId,
+        size: Option<GroupSize>,
+        links: &mut Links,
+    ) -> bool {
+        let member = self.member(id);
+        let has_tunnel = self.tunnels.in_use().any(|it| it == member);
+        let peer = self.peer(id);
+        let is_new = size != peer.two_hops.size && now >= peer.two_hops.direct_until && !has_tunnel;
+        if is_new {
+            peer.two_hops.size = size;
+            peer.hang_up(links);
+        }
+        is_new
+    }
+
+    /// Call it in place of [`note_failure`](Self::note_failure), if the peer has an entry.
+    pub fn note_entry_failure(&mut self, now: Time, id: PeerId, broken: Broken) {
+        let peer = &mut self.peers[id.0];
+        let hops = &mut peer.two_hops;
+        peer.failed = (now, now);
+        if broken == Broken::Trunk {
+            hops.entry.into_iter().for_each(|entry| self.entries.leave(entry));
+        }
+        if broken == Broken::Channel || now - *hops.failing_since.get_or_insert(now) >= ENTRY_TRIAL
+        {
+            reached("hops: a client goes directly for a while");
+            (hops.size, hops.failing_since) = (None, None);
+            hops.direct_until = now + ENTRY_TRIAL * (1 << hops.doublings);
+            hops.doublings = (hops.doublings + 1).min(MAX_DIRECT_DOUBLINGS);
+        }
+    }
+
     pub fn answered(&mut self, id: PeerId) {
         let peer = self.peer(id);
+        peer.two_hops.failing_since = None;
         (peer.failures, peer.abandoned_bytes) = (0, 0);
     }
 

@@ -3,11 +3,14 @@
 //! Routes follow the view. A lane whose route changes or whose link is lost recalls what it has in
 //! flight. After a lost link or a refusal it pauses.
 
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ShardId, Time};
-use tidemark_proto::{Link, TrustedToWorker};
+use tidemark_proto::channels::Broken;
+use tidemark_proto::{GroupSize, Link, TrustedToWorker};
 
 use super::Core;
 use super::lane::{Lane, Route};
+use super::peers::PeerId;
 
 impl<T> Core<T> {
     /// Points every lane at its shard's worker, and ends every pause.
@@ -23,6 +26,10 @@ impl<T> Core<T> {
         let routes: Vec<_> = shards.map(|shard| (shard, route_of(shard))).collect();
         let peers = routes.iter().filter_map(|(_, route)| route.map(|route| route.peer));
         let unreachable = self.peers.keep_only(&peers.collect(), &mut self.links);
+        for entry in self.peers.regroup() {
+            let trunk = self.channels.trunk_to(entry.address);
+            trunk.into_iter().for_each(|trunk| self.channels.end(trunk, &mut self.links));
+        }
         // After a rollback it is the leader that has given up on them, and it knows when they are back.
         let may_probe = self.subscription.is_on_a_node && !is_new_worldline;
         for member in unreachable.into_iter().filter(|_| may_probe) {
@@ -45,6 +52,10 @@ impl<T> Core<T> {
     }
 
     pub(super) fn lose(&mut self, now: Time, link: Link) {
+        self.handle_broken(now, link, Broken::Channel);
+    }
+
+    fn handle_broken(&mut self, now: Time, link: Link, broken: Broken) {
         if self.subscription.is_on(link) {
             return self.subscription.abandon(now, &mut self.links);
         }
@@ -52,25 +63,53 @@ impl<T> Core<T> {
             return self.listener.lose(now, link, &mut self.links);
         }
         let Some(peer) = self.peers.at(link) else { return };
+        if self.peers.has_entry(peer) {
+            self.peers.note_entry_failure(now, peer, broken);
+        } else {
+            self.report_failure(now, peer);
+        }
+        let until = now + self.peers.disconnect(peer, &mut self.links);
+        for shard in self.shards_of(peer) {
+            self.recall(now, shard);
+            self.pause(shard, until);
+        }
+    }
+
+    fn report_failure(&mut self, now: Time, peer: PeerId) {
         if let Some(process) = self.peers.note_failure(now, peer) {
             self.subscription.report_unreachable(process, &mut self.links);
         }
         if self.subscription.is_on_a_node {
             self.peers.tunnels.note_failure(now, self.peers.member(peer));
         }
-        let until = now + self.peers.disconnect(peer, &mut self.links);
-        for shard in ShardId::all(self.lanes.len()) {
-            if self.lanes[shard.index()].route.is_some_and(|route| route.peer == peer) {
+    }
+
+    fn shards_of(&self, peer: PeerId) -> Vec<ShardId> {
+        let is_its = |it: &ShardId| self.lanes[it.index()].route.is_some_and(|it| it.peer == peer);
+        ShardId::all(self.lanes.len()).filter(is_its).collect()
+    }
+
+    /// A gateway's own node costs it no packets, so it stays with that directly.
+    #[cold]
+    pub(super) fn take_advice(&mut self, now: Time, peer: PeerId, size: Option<GroupSize>) {
+        let home = self.subscription.seeds.first().filter(|_| self.subscription.is_on_a_node);
+        let is_at_home = home.is_some_and(|it| it.ip() == self.peers.address(peer).ip());
+        if is_at_home || !self.peers.take_advice(now, peer, size, &mut self.links) {
+            return;
+        }
+        reached("hops: a client changes its way to a worker");
+        if !planted("change the way with no recall") {
+            for shard in self.shards_of(peer) {
                 self.recall(now, shard);
-                self.pause(shard, until);
+                self.pump(now, shard);
             }
         }
     }
 
     #[inline]
     pub(super) fn lose_broken_channels(&mut self, now: Time) {
-        while let Some((link, _)) = self.channels.poll_broken(&mut self.links) {
-            self.lose(now, link);
+        while let Some((link, broken)) = self.channels.poll_broken(&mut self.links) {
+            self.handle_broken(now, link, broken);
         }
     }
 
@@ -82,7 +121,14 @@ impl<T> Core<T> {
             let held = self.channels.gathering();
             held.into_iter().for_each(|trunk| self.channels.end(trunk, &mut self.links));
         }
+        if self.peers.entries.review_at.is_some_and(|due| due <= now) {
+            let owing = self.peers.owing_entries(&self.links);
+            self.peers.entries.review(now, &owing, &mut self.channels, &mut self.links);
+        }
         self.lose_broken_channels(now);
+        if self.channels.next_deadline().is_some() {
+            self.peers.entries.watch(now);
+        }
         self.channels.tick(now, &mut self.links);
     }
 

@@ -65,8 +65,8 @@ pub use mark::{
 };
 pub use masters::Masters;
 pub use message::{
-    ClientToWorker, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, NameDigest,
-    NamedQuestion, NodeToCoordinator, OperatorToCoordinator, Release, TrustedToWorker,
+    ClientToWorker, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, GroupSize,
+    NameDigest, NamedQuestion, NodeToCoordinator, OperatorToCoordinator, Release, TrustedToWorker,
     WorkerToClient, WorkerToWorker,
 };
 pub use mirror::{

@@ -293,6 +293,11 @@ impl Links {
         self.slots[link.index()].is_urgent && self.is_open(link)
     }
 
+    #[inline]
+    pub fn most_ever_open(&self) -> usize {
+        self.slots.len()
+    }
+
     pub fn is_owed_replies(&self, link: Link) -> bool {
         self.is_open(link) && !self.slots[link.index()].owed.is_empty()
     }
@@ -532,7 +537,9 @@ impl Links {
             let link = self.channels.dirty.pop_front()?;
             if self.is_open(link) {
                 let (_, out, requests) = self.take_carried(link);
-                return Some((link, std::mem::take(out), requests));
+                let (out, slot) = (std::mem::take(out), &mut self.slots[link.index()]);
+                slot.owed.extend((slot.is_gathered && requests > 0).then_some(requests));
+                return Some((link, out, requests));
             }
         }
     }

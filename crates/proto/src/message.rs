@@ -86,6 +86,21 @@ impl NameDigest {
     }
 }
 
+/// How many workers a client reaches through one of them. It is a power of two, so that the groups of
+/// one size lie within those of the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupSize(u8);
+
+impl GroupSize {
+    pub fn at_least(workers: usize) -> GroupSize {
+        GroupSize(workers.next_power_of_two().ilog2() as u8)
+    }
+
+    pub fn workers(self) -> usize {
+        1 << self.0.min(16)
+    }
+}
+
 /// From a client that has the peer secret: a gateway, a backup or a restore.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TrustedToWorker {
@@ -132,6 +147,8 @@ pub enum WorkerToClient {
     ListingAge(u64, Duration),
     /// On a peer's feed: the whole cluster's, from a [`Census`] that has just come.
     Figures(Figures),
+    /// Among the replies: come in two hops, through an entry to a group of this size. Or else directly.
+    Hops(Option<GroupSize>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -21,6 +21,8 @@ pub struct Readings {
     pub execute: Latencies,
     /// From a shard's answer until the client hears that it is committed.
     pub commit: Latencies,
+    /// The replies that came by way of an entry.
+    pub two_hop_replies: u64,
     /// The sessions that have been told of a loss.
     pub rolled_back_sessions: u64,
     /// The world-line that the latest of their rollbacks began, and how many of them it took.
@@ -32,6 +34,7 @@ impl Readings {
         self.reply.add(&other.reply);
         self.execute.add(&other.execute);
         self.commit.add(&other.commit);
+        self.two_hop_replies = self.two_hop_replies.saturating_add(other.two_hop_replies);
         self.rolled_back_sessions =
             self.rolled_back_sessions.saturating_add(other.rolled_back_sessions);
         self.add_to_last_rollback(other.last_rollback);

@@ -62,6 +62,7 @@ impl Worker {
             true => self.read_trunk(now, link, bytes, batch),
             false => self.handle_frames(now, link, bytes, batch),
         }
+        self.hop_advice.end_packet();
     }
 
     fn read_trunk<'a>(

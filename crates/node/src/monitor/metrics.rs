@@ -51,6 +51,8 @@ fn cluster(registry: &mut Registry, status: &ClusterStatus, is_healthy: bool) {
     registry.register("rollbacks", "Rollbacks since the cluster was founded", rollbacks);
     let lost = ConstCounter::new(status.lost_operations);
     registry.register("lost_operations", "Answered, and then lost in a rollback", lost);
+    let two_hops = ConstCounter::new(status.readings.two_hop_replies);
+    registry.register("two_hop_replies", "Replies that came through another worker", two_hops);
     let sessions = ConstCounter::new(status.readings.rolled_back_sessions);
     registry.register("rolled_back_sessions", "Sessions that were told of a loss", sessions);
     let last = ConstGauge::new(status.last_rollback_sessions().min(i64::MAX as u64) as i64);

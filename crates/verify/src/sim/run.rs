@@ -40,6 +40,7 @@ const BRITTLE_STORE_EVERY: u64 = 7;
 const ZONES_EVERY: u64 = 5;
 /// So many seeds in so many may have mirrors, if they have two copies.
 const MIRRORS_IN: (u64, u64) = (8, 11);
+const TWO_HOPS_IN: (u64, u64) = (4, 13);
 const STATES_AGE: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub const DISPUTE: &str = "coordinator: finds commits that its history lacks";
@@ -68,6 +69,7 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
         on_crash: campaign.on_crash,
         // The others leave receipts unpinned, as most are in real use.
         has_late_attempts: !seed.is_multiple_of(3),
+        has_two_hops: seed % TWO_HOPS_IN.1 < TWO_HOPS_IN.0,
         ..draw(&mut dice)
     };
     shape.extras.has_other_types = seed.is_multiple_of(5) && !campaign.has_scripts;

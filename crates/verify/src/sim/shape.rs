@@ -7,7 +7,7 @@ use tidemark_dpr::TombstoneLimits;
 use tidemark_log::{Limits, SharedLogLimits};
 use tidemark_node::OnCrash;
 use tidemark_proto::Settings;
-use tidemark_worker::{Tuning, WindowLimits};
+use tidemark_worker::{HopLimits, Tuning, WindowLimits};
 
 use super::dice::Dice;
 use super::run::LONGEST_COMMIT;
@@ -100,6 +100,10 @@ pub struct Shape {
     pub has_brittle_store: bool,
     /// Whether workers host gateways, and some players reach them through a cluster library.
     pub has_cluster_clients: bool,
+    // Real workers ask for two hops only when they have 128 clients (journal/871-two-hops.md). Four seeds in
+    // 13 turn this on, and so should a story about them.
+    /// Whether workers ask for them as soon as they have any.
+    pub has_two_hops: bool,
 }
 
 impl Shape {
@@ -168,6 +172,7 @@ impl Shape {
             has_late_attempts: false,
             has_brittle_store: false,
             has_cluster_clients: false,
+            has_two_hops: false,
         }
     }
 
@@ -193,6 +198,11 @@ impl Shape {
     /// A third end a stream to their mirror at a piece of a few writes.
     pub fn tighten(&self, mut tuning: Tuning, dice: &mut Dice) -> Tuning {
         tuning.mirrors = self.has_mirrors;
+        if self.has_two_hops {
+            let (period, workers) = (dice.millis(20..200), dice.pick(&[2, 2, 4]));
+            tuning.hops =
+                HopLimits { period, clients: 1, workers, packets_per_s: 0, busy_percent: 0 };
+        }
         if self.forgets_tombstones() {
             tuning.tombstones = TombstoneLimits { min_life: dice.millis(1..100), spare_bytes: 0 };
             tuning.refusal_reserve_bytes *= dice.within(0..2);

@@ -64,6 +64,7 @@ mod scripts;
 mod sick_machines;
 mod stops;
 mod token_ages;
+mod two_hops;
 mod wrong_disks;
 mod zones;
 

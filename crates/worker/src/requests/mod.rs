@@ -50,6 +50,8 @@ pub(super) struct Requests {
     pub count: u64,
     /// The bytes of large replies that each connection has been given in this turn.
     large_replies: BTreeMap<u32, usize>,
+    /// Those of all turns.
+    pub large_reply_bytes: u64,
     /// The place among the shards at which the last step of expiry was cut short, or else 0.
     expire_from: usize,
     /// The link of a gateway on this thread.
@@ -267,6 +269,7 @@ impl Requests {
             cx.holds.add(&mut cx.links, *link, unsent_bytes, named);
         }
         if reply_bytes > LARGE_REPLY_BYTES {
+            self.large_reply_bytes += reply_bytes as u64;
             *self.large_replies.entry(cx.links.connection_of(*link)).or_default() += reply_bytes;
         }
     }
