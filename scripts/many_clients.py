@@ -28,10 +28,11 @@ def processor_s(pid: int) -> float:
     return (int(user) + int(system)) / 100
 
 
-def workers_below(pid: int) -> list[int]:
-    children = [int(it) for task in Path(f"/proc/{pid}/task").glob("*/children") for it in task.read_text().split()]
-    own = [pid] if b"\0worker" in Path(f"/proc/{pid}/cmdline").read_bytes() else []
-    return own + [it for child in children for it in workers_below(child)]
+def workers_of(up: int) -> list[int]:
+    listed = subprocess.check_output(["ps", "-eo", "pid=,ppid=,args="], text=True)
+    rows = [line.split(maxsplit=2) for line in listed.splitlines()]
+    family = {str(up)} | {pid for pid, parent, _ in rows if parent == str(up)}
+    return [int(pid) for pid, parent, words in rows if parent in family and "/worker" in words]
 
 
 def two_hop_replies() -> int:
@@ -82,7 +83,7 @@ def main() -> None:
             try:
                 if not up.stdout or not any(line.startswith("ready") for line in up.stdout):
                     raise SystemExit("the cluster did not start")
-                measure(args, directory, workers_below(up.pid))
+                measure(args, directory, workers_of(up.pid))
             finally:
                 up.terminate()
                 up.communicate()
