@@ -265,7 +265,7 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
     let options = Options { seeds, source_ip: None, security };
     let io_threads =
         if args.client == ClientKind::Reactor { args.io_threads(settings.threads) } else { 0 };
-    let tidemark = Tidemark::new(options.clone(), io_threads)?;
+    let tidemark = Tidemark::new(options.clone(), io_threads)?.for_threads(settings.threads);
     let outcome = match args.client {
         ClientKind::Reactor => run::run(&tidemark, |_| tidemark.connect(), &settings, controls),
         ClientKind::Async => {

@@ -13,11 +13,16 @@ use crate::keys::Topology;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 const NO_ANSWER: &str = "no worker answers; is the cluster up?";
+/// With more threads than this to a core, waking for each action would take more than the actions do.
+const MAX_PROMPT_THREADS_PER_CORE: usize = 4;
+/// They then wait at least so long for news. The delay counts as reply time.
+const SHORTEST_SHARED_WAIT: Duration = Duration::from_millis(2);
 
 pub struct Tidemark {
     options: Options,
     multiplexer: Option<Switchboard>,
     settings: Settings,
+    shortest_wait: Duration,
 }
 
 impl Tidemark {
@@ -28,7 +33,16 @@ impl Tidemark {
         let mut reactor = Reactor::<()>::new(&options)?;
         reactor.wait_for_view(CONNECT_TIMEOUT).context(NO_ANSWER)?;
         let settings = reactor.core().view().expect("it was waited for").settings.clone();
-        Ok(Tidemark { options, multiplexer, settings })
+        Ok(Tidemark { options, multiplexer, settings, shortest_wait: Duration::ZERO })
+    }
+
+    #[must_use]
+    pub fn for_threads(mut self, threads: u32) -> Tidemark {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        if threads as usize > cores * MAX_PROMPT_THREADS_PER_CORE {
+            self.shortest_wait = SHORTEST_SHARED_WAIT;
+        }
+        self
     }
 }
 
@@ -50,7 +64,7 @@ impl Target for Tidemark {
             None => Reactor::new(&self.options)?,
         };
         reactor.wait_for_view(CONNECT_TIMEOUT).context(NO_ANSWER)?;
-        Ok(NativeLink { now: reactor.now(), reactor })
+        Ok(NativeLink { now: reactor.now(), reactor, shortest_wait: self.shortest_wait })
     }
 }
 
@@ -58,6 +72,7 @@ pub struct NativeLink<T> {
     reactor: Reactor<T>,
     /// As of the last turn. The client needs it only for its timers.
     now: Now,
+    shortest_wait: Duration,
 }
 
 impl<T> Link<T> for NativeLink<T> {
@@ -83,6 +98,7 @@ impl<T> Link<T> for NativeLink<T> {
     }
 
     fn turn(&mut self, timeout: Duration) -> Result<()> {
+        let timeout = if timeout.is_zero() { timeout } else { timeout.max(self.shortest_wait) };
         self.reactor.turn(Some(timeout))?;
         self.now = self.reactor.now();
         Ok(())
