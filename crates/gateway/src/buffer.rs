@@ -1,7 +1,11 @@
 //! Bytes that are appended at one end and taken from the other.
 
+use tidemark_dpr::cache::prefetch_bytes;
+
 /// What an empty buffer keeps allocated, so that ordinary commands and replies allocate nothing.
 const KEPT_BYTES: usize = 16 << 10;
+const MAX_SPARE_BUFFERS: usize = 8192;
+const MAX_SPARE_BUFFER_BYTES: usize = 512;
 
 #[derive(Debug, Default)]
 pub struct Buffer {
@@ -62,5 +66,29 @@ impl Buffer {
     #[inline]
     pub fn held_bytes(&self) -> usize {
         self.bytes.capacity()
+    }
+}
+
+/// Empty buffers that a gateway's connections share, so that a reply which must wait its turn
+/// allocates nothing.
+#[derive(Default)]
+pub struct SpareBuffers(Vec<Vec<u8>>);
+
+impl SpareBuffers {
+    #[inline]
+    pub fn take(&mut self) -> Vec<u8> {
+        if let [.., next, _] = &self.0[..] {
+            prefetch_bytes(next.as_ptr(), next.capacity());
+        }
+        self.0.pop().unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn give(&mut self, mut buffer: Vec<u8>) {
+        let is_handy = (1..=MAX_SPARE_BUFFER_BYTES).contains(&buffer.capacity());
+        if is_handy && self.0.len() < MAX_SPARE_BUFFERS {
+            buffer.clear();
+            self.0.push(buffer);
+        }
     }
 }

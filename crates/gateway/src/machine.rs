@@ -8,6 +8,7 @@
 mod contacts;
 mod direct;
 mod endings;
+mod hosting;
 mod messages;
 mod moves;
 
@@ -22,19 +23,14 @@ use tidemark_proto::Loopback;
 
 use self::contacts::Contacts;
 use self::endings::Service;
-use super::cluster::Home;
-use super::connection::Connection;
-use super::conversation::Conversation;
-use super::fair_queue::{FairQueue, MAX_SHARE_BYTES};
-use super::gaps::Gaps;
-use super::info::CommandCount;
-use super::limits::{Holdings, MAX_READ_BYTES_PER_POLL};
-use super::outbox::SpareBuffers;
-use super::port::{Port, Ports};
-use super::scripts::Sources;
-use super::shared::{Share, Shared};
-use super::topics::Topics;
-use super::turn::{Tag, Turn};
+use crate::buffer::SpareBuffers;
+use crate::command::Port;
+use crate::connection::Connection;
+use crate::conversation::Conversation;
+use crate::thread::{
+    CommandCount, ConnectionId, FairQueue, Gaps, GatewayConfig, Holdings, Home,
+    MAX_READ_BYTES_PER_POLL, MAX_SHARE_BYTES, Share, Shared, Sources, Tag, Topics, Turn,
+};
 
 /// A client that has neither read nor written for this long loses its connection, if its unread
 /// replies keep another's command waiting and it can ask for them again.
@@ -52,23 +48,6 @@ const MAX_WORK: usize = 1 << 16;
 const LOOKAHEAD: usize = 2;
 /// What the shared encoding buffer keeps allocated after a large command.
 const KEPT_SCRATCH_BYTES: usize = 256 << 10;
-
-/// Chosen by the driver. It indexes a table, so keep it small, and reuse it once it is removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub usize);
-
-#[derive(Clone)]
-pub struct GatewayConfig {
-    /// How long a command may take from when it arrives.
-    pub op_timeout: Duration,
-    // This is off unless the config has `password_file`. `Config` in node/config.rs says what it
-    // gains, why it is off and when to set it (journal/18-links-over-tcp.md).
-    pub password: Option<String>,
-    /// For errors that send a client to another port.
-    pub ports: Ports,
-    /// Where `CLIENT ID` counts from, so that threads and processes give different ones.
-    pub first_client_id: u64,
-}
 
 struct Slot {
     connection: Connection,
@@ -117,9 +96,9 @@ pub struct Gateway {
     contacts: Contacts,
     /// Since the last poll.
     has_hang_ups: bool,
-    pub(super) home: Option<Home>,
+    home: Option<Home>,
     watch_group: Option<u64>,
-    pub(super) loopback: Option<Loopback>,
+    loopback: Option<Loopback>,
     direct: Option<Box<direct::Direct>>,
 }
 
@@ -178,9 +157,8 @@ impl Gateway {
         let client_id = self.config.first_client_id + self.accepted;
         self.accepted += 1;
         self.shared.process.count_connection();
-        let (session, ports) = (core.new_session(), self.config.ports);
-        let mut conversation = Conversation::new(session, client_id, peer, port, ports);
-        conversation.require_password(&self.config, now.time);
+        let conversation =
+            Conversation::new(now.time, &self.config, core.new_session(), client_id, peer, port);
         if self.slots.len() <= id.0 {
             self.slots.resize_with(id.0 + 1, || None);
         }
@@ -200,7 +178,7 @@ impl Gateway {
 
     /// Makes a connection that has just been accepted at `address` a cluster client's.
     pub fn speak_cluster(&mut self, id: ConnectionId, address: SocketAddr) {
-        self.slot(id).connection.speak_cluster(address);
+        self.slot(id).connection.conversation.speak_cluster(address);
     }
 
     #[inline]
@@ -225,7 +203,7 @@ impl Gateway {
         self.give_turns(now, core);
     }
 
-    pub(super) fn give_turns(&mut self, now: Now, core: &mut Core<Tag>) {
+    fn give_turns(&mut self, now: Now, core: &mut Core<Tag>) {
         self.fair_queue.tick(now.time, self.config.op_timeout);
         self.follow_worldline(core);
         self.follow_moves(core);
@@ -239,7 +217,7 @@ impl Gateway {
         }
         self.take_completions(now, core);
         while let Some(id) = core.poll_woken().map(ConnectionId) {
-            self.slot(id).connection.wake_blocked();
+            self.slot(id).connection.conversation.wake_blocked();
             self.wake(id);
         }
         self.take_messages(core);
@@ -287,7 +265,7 @@ impl Gateway {
 
     /// What its connections hold beyond their allowances.
     #[inline]
-    pub(super) fn held_bytes(&self) -> usize {
+    fn held_bytes(&self) -> usize {
         self.holdings.input + self.holdings.running + self.holdings.replies
     }
 
@@ -351,7 +329,7 @@ impl Gateway {
         self.holdings = self.holdings - slot.holdings;
         self.topics.remove_all(id);
         self.contacts.patient.remove(&id);
-        slot.connection.unlist(core, &self.shared);
+        slot.connection.conversation.unlist(core, &self.shared);
         if let Some(at) = slot.alarm {
             self.alarms.remove(&(at, id));
         }
@@ -374,7 +352,7 @@ impl Gateway {
             return;
         }
         for Slot { connection, .. } in self.slots.iter_mut().flatten() {
-            connection.catch_up(frontier);
+            connection.conversation.catch_up(frontier);
         }
         self.wake_all();
     }
@@ -385,7 +363,7 @@ impl Gateway {
         for id in (0..self.slots.len()).map(ConnectionId) {
             if self.slots[id.0].is_some() {
                 let (slot, mut turn) = self.lend(now, core, id);
-                if slot.connection.review_login(&mut turn) {
+                if slot.connection.conversation.review_login(&mut turn) {
                     self.wake(id);
                 }
             }
@@ -398,7 +376,7 @@ impl Gateway {
             if let Some(ahead) = core.peek_tag(LOOKAHEAD)
                 && let Some(slot) = &self.slots[ahead.connection.0]
             {
-                slot.connection.prefetch(ahead.purpose);
+                slot.connection.conversation.prefetch(ahead.purpose);
             }
             let Tag { connection: id, purpose } = completion.tag;
             let is_large =
@@ -458,7 +436,7 @@ impl Gateway {
         let has_more = slot.connection.run(&mut turn);
         let Turn { lacks_room, work, .. } = turn;
         let slot = self.slots[id.0].as_mut().expect("it has just run");
-        let load = slot.connection.load(core);
+        let load = slot.connection.conversation.load(core);
         self.commands.add(self.fair_queue.account(id, &mut slot.connection.flow, load) as u64);
         if has_more && !std::mem::replace(&mut slot.is_ready, true) {
             self.ready.push_back(id);
@@ -466,7 +444,7 @@ impl Gateway {
         if !std::mem::replace(&mut slot.is_changed, true) {
             self.changed.push_back(id);
         }
-        if slot.connection.is_patient() {
+        if slot.connection.conversation.client.is_patient() {
             self.contacts.patient.insert(id);
         }
         let alarm = slot.connection.alarm();
@@ -504,7 +482,7 @@ impl Gateway {
     #[inline]
     fn count(&mut self, id: ConnectionId) {
         let slot = self.slots[id.0].as_mut().expect("only a connection that exists is counted");
-        if !slot.connection.held_tokens().is_empty()
+        if !slot.connection.conversation.queue().held_tokens().is_empty()
             && !std::mem::replace(&mut slot.is_holding, true)
         {
             self.holding.push(id);
@@ -528,11 +506,13 @@ impl Gateway {
     fn drop_neglectful(&mut self, now: Time) {
         let neglected = |slot: &mut Slot| {
             let is_neglectful = slot.connection.neglected_for(now) >= MAX_NEGLECT;
-            let may_go = is_neglectful && !slot.connection.has_written_without_token();
+            let may_go =
+                is_neglectful && !slot.connection.conversation.client.has_written_without_token();
             if may_go { slot.holdings.replies } else { 0 }
         };
         if let Some(id) = self.greediest(neglected) {
-            let (peer, reply_bytes) = (self.connection(id).peer(), self.slot(id).holdings.replies);
+            let (peer, reply_bytes) =
+                (self.connection(id).conversation.peer(), self.slot(id).holdings.replies);
             tracing::warn!(%peer, reply_bytes, "others need room; dropped a client that reads no replies");
             self.handle_reset(id);
             self.count(id);

@@ -1,4 +1,4 @@
-//! How long a [patient](crate::patience) connection stays so: one timeout past the last sign of its client.
+//! How long a [patient](crate::client::Patience) connection stays so: one timeout past the last sign of its client.
 //!
 //! A client that has died may have a successor, whose writes its own must not replace. No hang-up comes
 //! from a dead machine, so the sign is a packet. But a dead process's machine still sends those, while
@@ -11,10 +11,8 @@ use tidemark_dpr::Time;
 
 use super::Connection;
 use super::leaving::{HANG_UP_DELAY, MAX_DELAYS};
-use crate::blocking::Presence;
-use crate::patience::Patience;
-use crate::stopping::RUN_TIMEOUT;
-use crate::turn::Turn;
+use crate::client::{Patience, Presence, RUN_TIMEOUT};
+use crate::thread::Turn;
 
 /// What the kernel knows of a client.
 #[derive(Clone, Copy, Debug)]
@@ -30,11 +28,6 @@ impl Contact {
 }
 
 impl Connection {
-    #[inline]
-    pub fn is_patient(&self) -> bool {
-        self.conversation.is_patient()
-    }
-
     /// However short the timeout, one probe may be lost.
     fn contact_expiry(&self, turn: &Turn) -> Time {
         self.sightings.seen_at + turn.config.op_timeout.max(Contact::PROBE_EVERY * 5 / 2)
@@ -43,7 +36,7 @@ impl Connection {
     /// Returns false if it cannot tell yet, because what came during a pause is still being read.
     pub fn review_contact(&mut self, turn: &mut Turn, ask: impl FnOnce() -> Contact) -> bool {
         let now = turn.now.time;
-        let is_waiting = self.is_patient() && self.is_owed();
+        let is_waiting = self.conversation.client.is_patient() && self.is_owed();
         let is_first = !std::mem::replace(&mut self.sightings.is_probed, true);
         let Some(contact) = (is_waiting || is_first).then(ask).filter(|_| is_waiting) else {
             (self.sightings.seen_at, self.sightings.doubted_at) = (now, None);
@@ -60,7 +53,8 @@ impl Connection {
         }
         self.sightings.doubted_at = None;
         if is_all_read || !was_paused {
-            let open_at = if is_all_read { now } else { self.conversation.silence.began(turn) };
+            let open_at =
+                if is_all_read { now } else { self.conversation.client.waiting_since(turn) };
             self.sightings.seen_at = self.sightings.seen_at.max(heard_at.min(open_at));
         }
         if self.contact_expiry(turn) <= now {
@@ -73,9 +67,9 @@ impl Connection {
     #[inline]
     pub(super) fn review_patience(&mut self, turn: &mut Turn) {
         let timeout = turn.config.op_timeout;
-        let due = match self.conversation.patience {
+        let due = match self.conversation.client.patience() {
             Patience::Patient | Patience::Ending if self.presence() == Presence::Gone => {
-                self.conversation.silence.began(turn) + timeout
+                self.conversation.client.waiting_since(turn) + timeout
             }
             Patience::Ending => {
                 self.contact_expiry(turn).min(turn.now.time + timeout.min(RUN_TIMEOUT))
@@ -91,19 +85,20 @@ impl Connection {
 
     #[inline]
     pub(super) fn renew_patience(&mut self, turn: &Turn) {
-        if self.conversation.patience == Patience::Lapsed && !self.is_owed() {
-            self.conversation.patience = Patience::Patient;
+        if self.conversation.client.patience() == Patience::Lapsed && !self.is_owed() {
+            self.conversation.client.set_patience(Patience::Patient);
             self.sightings.seen_at = turn.now.time;
         }
     }
 
     #[cold]
     fn end_patience(&mut self, turn: &mut Turn, due: Time, next: Patience) {
-        if due.max(self.conversation.silence.began(turn) + turn.config.op_timeout) <= turn.now.time
+        if due.max(self.conversation.client.waiting_since(turn) + turn.config.op_timeout)
+            <= turn.now.time
         {
             self.refuse_unread_writes(turn);
         }
-        self.conversation.patience = next;
+        self.conversation.client.set_patience(next);
         self.conversation.set_deadline(turn, due);
     }
 }

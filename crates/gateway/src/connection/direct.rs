@@ -1,29 +1,18 @@
-//! A connection's bytes, for the commands that go [the short way](crate::cluster).
+//! A connection's bytes, for the commands that go [the short way](crate::conversation::Round).
 
-use tidemark_proto::{Frames, Token, TokenKey};
+use tidemark_proto::{Frames, Token};
 
 use super::Connection;
-use crate::cluster::{Call, HeldTokens, Host, Round};
+use crate::conversation::{DirectCall, Round};
 use crate::resp::Parser;
-use crate::turn::Turn;
+use crate::thread::Turn;
 
 impl Connection {
     /// What is unsent, up to the first token that is held.
     #[inline]
     pub fn sendable(&self) -> &[u8] {
         let unsent = self.unsent();
-        &unsent[..unsent.len().min(self.held_tokens().free_bytes(&self.conversation.output))]
-    }
-
-    #[inline]
-    pub fn held_tokens(&self) -> &HeldTokens {
-        &self.conversation.held_tokens
-    }
-
-    /// Returns whether more may be sent.
-    #[inline]
-    pub fn release_tokens(&mut self, key: &TokenKey, host: &impl Host) -> bool {
-        self.conversation.held_tokens.release(&mut self.conversation.output, key, host)
+        &unsent[..unsent.len().min(self.conversation.queue().free_bytes())]
     }
 
     #[inline]
@@ -35,7 +24,8 @@ impl Connection {
         if self.is_being_read_out(turn) || turn.now.time < self.sightings.awaited_until {
             return;
         }
-        let is_fresh = |due| turn.now.time < due && !self.conversation.may_be_given_up(due);
+        let is_fresh =
+            |due| turn.now.time < due && !self.conversation.client.may_have_given_up(due);
         if self.deadlines.next().is_some_and(is_fresh)
             && turn.holdings.has_usual_room()
             && !self.is_backlogged()
@@ -51,7 +41,7 @@ impl Connection {
     pub fn finish_direct<'a>(
         &mut self,
         turn: &mut Turn,
-        calls: &[Call],
+        calls: &[DirectCall],
         tokens: &mut impl Iterator<Item = &'a mut Token>,
         replies: &mut Frames,
     ) -> bool {

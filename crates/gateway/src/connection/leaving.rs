@@ -1,13 +1,12 @@
-//! Whether a connection's client is still there, above all after a [gap](crate::gaps).
+//! Whether a connection's client is still there, above all after a [gap](crate::thread::Gaps).
 
 use std::time::Duration;
 
 use tidemark_dpr::Time;
 
 use super::Connection;
-use crate::blocking::Presence;
-use crate::gaps::{Gaps, Poll};
-use crate::turn::Turn;
+use crate::client::Presence;
+use crate::thread::{Gaps, Poll, Turn};
 
 /// If a client has gone, its machine answers a reply with a reset within this time.
 const RESET_DELAY: Duration = Duration::from_millis(100);
@@ -115,7 +114,7 @@ impl Connection {
                     self.refuse_unread_writes(turn)
                 }
                 Presence::Unknown => {
-                    self.conversation.silence.note_absence(turn, absence, now + RESET_DELAY)
+                    self.conversation.client.note_absence(turn, absence, now + RESET_DELAY)
                 }
                 Presence::There => self.sightings.awaited_until = now + HANG_UP_DELAY,
                 Presence::Gone => {}
@@ -145,6 +144,6 @@ impl Connection {
 
     /// It cannot be read to its end. If its client has gone, the refusals will draw a reset.
     pub(super) fn refuse_unread_writes(&mut self, turn: &Turn) {
-        self.conversation.silence.note_absence(turn, Duration::MAX, turn.now.time + RESET_DELAY);
+        self.conversation.client.note_absence(turn, Duration::MAX, turn.now.time + RESET_DELAY);
     }
 }

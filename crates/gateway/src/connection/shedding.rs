@@ -1,16 +1,13 @@
 //! Dropping commands from the input, to free its memory.
 //!
 //! Only a shed command's kind is kept, so that it can be refused in its turn. One that has not all
-//! come is skipped as the rest arrives. The rules for reading ahead are in [`crate::intake`].
+//! come is skipped as the rest arrives. The rules for reading ahead are in [`super::intake`].
 
 use super::Connection;
-use crate::deadlines::with_grace;
-use crate::intake::{Hindrance, MAX_READ_AHEAD_BYTES, Shed};
-use crate::limits::LARGE_INPUT_BYTES;
-use crate::port::Port;
+use super::intake::{Hindrance, MAX_READ_AHEAD_BYTES};
+use crate::command::{Port, Shed, Transaction, Words};
 use crate::resp::{Limits, ProtocolError};
-use crate::setup::Setup;
-use crate::turn::Turn;
+use crate::thread::{LARGE_INPUT_BYTES, Turn, with_grace};
 
 /// A command is shed before it is whole only once it holds this much, by when its kind is known. A
 /// shorter one could yet be `MULTI`, `EXEC` or a token's, and fits the connection's allowance.
@@ -20,19 +17,19 @@ impl Connection {
     pub(super) fn review_intake(&mut self, turn: &Turn) {
         let why = Hindrance {
             is_backlogged: self.is_backlogged(),
-            is_blocked: self.conversation.blocked.is_some(),
+            is_blocked: self.conversation.is_blocked(),
             is_overdue: self.deadlines.next().is_some_and(|due| due <= turn.now.time),
-            has_timed_out: self.conversation.plain.timeouts.is_recent(turn),
-            may_resend: self.conversation.may_resend,
-            must_be_read: self.conversation.library.times_whole_write
-                && self.conversation.port != Port::Fast,
+            has_timed_out: self.conversation.has_timed_out(turn),
+            may_resend: self.conversation.client.may_resend(),
+            must_be_read: self.conversation.client.library().times_whole_write
+                && self.conversation.port() != Port::Fast,
         };
         let Some(kept_bytes) = self.intake.review(turn, self.input.bytes().len(), why) else {
             return;
         };
         let may_wait = kept_bytes >= MAX_READ_AHEAD_BYTES
             && !why.is_backlogged
-            && !self.conversation.library.times_whole_write;
+            && !self.conversation.client.library().times_whole_write;
         while self.input.bytes().len() > kept_bytes {
             if let Some(due) = self.deadlines.next().filter(|&due| may_wait && turn.now.time < due)
             {
@@ -48,19 +45,25 @@ impl Connection {
     #[cold]
     pub(super) fn waits_for_room(&mut self, turn: &mut Turn) -> bool {
         let input = self.input.bytes();
-        let Some(due) = self.deadlines.next().filter(|_| !self.is_stranger()) else { return false };
+        let Some(due) =
+            self.deadlines.next().filter(|_| !self.conversation.identity().is_stranger())
+        else {
+            return false;
+        };
         let is_whole = matches!(self.parser.parse(input, Limits::TRUSTED), Ok(Some(_)));
         let bytes = if is_whole { self.parser.parsed_bytes() } else { input.len() };
-        if bytes + self.conversation.transaction_bytes() <= LARGE_INPUT_BYTES {
+        if bytes + self.conversation.transaction().map_or(0, Transaction::held_bytes)
+            <= LARGE_INPUT_BYTES
+        {
             return false;
         }
         let (now, timeout) = (turn.now.time, turn.config.op_timeout);
         let due = with_grace(due, *self.crowded_since.get_or_insert(now), timeout);
-        if now < due || self.conversation.is_patient() {
+        if now < due || self.conversation.client.is_patient() {
             turn.lacks_room = true;
             return true;
         }
-        self.conversation.plain.timeouts.note(turn, None);
+        self.conversation.note_timeout(turn);
         self.shed_next(true);
         false
     }
@@ -72,10 +75,7 @@ impl Connection {
             return self.abandon();
         }
         while self.shed_next(true) {}
-        if self.conversation.watched.take().is_some() {
-            self.conversation.note_refused(Setup::Watch);
-        }
-        self.conversation.transaction.iter_mut().for_each(|transaction| transaction.shed());
+        self.conversation.shed_guards();
     }
 
     /// Sheds the first command in the input, and returns whether there was one.
@@ -92,8 +92,8 @@ impl Connection {
         if !self.finish_skipping()? {
             return Ok(false);
         }
-        let (input, may_be_repeat) = (self.input.bytes(), self.conversation.may_resend);
-        let kind = |args: &[&[u8]], is_whole| Shed::of(args, is_whole, may_be_repeat);
+        let (input, may_be_repeat) = (self.input.bytes(), self.conversation.client.may_resend());
+        let kind = |args: &[&[u8]], is_whole| Shed::of(Words::of(args), is_whole, may_be_repeat);
         let whole = self.parser.parse(input, Limits::TRUSTED);
         let whole = whole.map(|args| args.map(|it| (!it.is_empty()).then(|| kind(&it, true))));
         let is_long = input.len() + self.parser.held_bytes() >= MIN_PARTIAL_SHED_BYTES;

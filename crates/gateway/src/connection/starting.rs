@@ -5,10 +5,10 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 
 use super::Connection;
-use crate::data::Run;
-use crate::deadlines::with_grace;
+use crate::command::{Wait, Words};
+use crate::conversation::{Run, Step};
 use crate::resp::{Limits, ProtocolError};
-use crate::turn::{Step, Turn};
+use crate::thread::{Turn, with_grace};
 
 /// How many commands a connection may start before the others have had a turn. It is about what one
 /// read brings, so that a pipeline leaves for its workers together.
@@ -30,7 +30,7 @@ impl Connection {
         turn.awaits_hang_up = turn.now.time < self.sightings.awaited_until;
         while self.conversation.repeat_deferred(turn, self.is_backlogged()) {}
         while turn.work < COMMANDS_PER_TURN {
-            if self.conversation.blocked.is_some()
+            if self.conversation.is_blocked()
                 && self.conversation.tend_blocked(turn, self.presence())
             {
                 return true;
@@ -81,51 +81,46 @@ impl Connection {
             return Ok(false);
         };
         turn.is_overdue = due <= turn.now.time;
-        turn.may_be_given_up = self.conversation.may_be_given_up(due);
+        turn.may_be_given_up = self.conversation.client.may_have_given_up(due);
         let began = self.sightings.awaited_since.take().unwrap_or(turn.now.time);
         turn.deadline = match turn.core.view() {
             Some(_) => with_grace(due, began, turn.config.op_timeout),
             None => due,
         };
-        let is_stranger = self.conversation.is_stranger();
+        let is_stranger = self.conversation.identity().is_stranger();
         let limits = if is_stranger { Limits::STRANGER } else { Limits::TRUSTED };
         let execute = |args: &[&[u8]]| match self.flow.admits(turn.share, self.input.bytes().len())
         {
-            true => self.conversation.execute(turn, args),
-            false => Step::Later,
+            true => self.conversation.execute(turn, Words::of(args)),
+            false => Err(Wait::ForEarlier),
         };
         let step = match self.parser.parse_for(self.input.bytes(), limits, execute) {
             Ok(step) => step,
             Err(ProtocolError::TooLarge) if !is_stranger => {
                 let args = self.parser.first_args(self.input.bytes()).unwrap_or_default();
-                Some(self.conversation.refuse_large(&args))
+                Some(Ok(self.conversation.refuse_large(Words::of(&args))))
             }
             Err(error) => return Err(error),
         };
         match step {
             None => self.starve(),
-            Some(Step::NeedsView) if turn.core.view().is_some() => {
+            Some(Err(Wait::ForView)) if turn.core.view().is_some() => {
                 self.parked_until = Some(turn.deadline.min(turn.now.time + CONFIRM_POLL));
             }
-            Some(Step::NeedsView) => self.parked_until = Some(turn.deadline),
-            Some(Step::Soon) => {
+            Some(Err(Wait::ForView)) => self.parked_until = Some(turn.deadline),
+            Some(Err(Wait::Briefly)) => {
                 let counts = turn.awaits_hang_up && !planted("start afresh after a hang-up's wait");
                 self.sightings.awaited_since = counts.then_some(began);
                 self.parked_until = Some(turn.now.time + CONFIRM_POLL);
             }
-            Some(Step::Later) => {}
-            Some(Step::Taken) => {
+            Some(Err(Wait::ForEarlier)) => {}
+            Some(Ok(step)) => {
                 self.take_command();
-                return Ok(true);
-            }
-            Some(Step::Run(mut run)) => {
-                self.take_command();
-                while self.extend(turn, &mut run) {
-                    self.take_command();
-                }
-                match self.input.bytes().is_empty() {
-                    true => self.conversation.submit_last_run(turn, run),
-                    false => self.conversation.submit_run(turn, run),
+                if let Step::Run(mut run) = step {
+                    while self.extend(turn, &mut run) {
+                        self.take_command();
+                    }
+                    self.conversation.submit_run(turn, run, self.input.bytes().is_empty());
                 }
                 return Ok(true);
             }
@@ -137,7 +132,7 @@ impl Connection {
     fn starve(&mut self) {
         self.is_starved = true;
         self.deadlines.restart();
-        self.conversation.is_over = self.has_input_ended;
+        self.conversation.end_if(self.has_input_ended);
     }
 
     #[inline]

@@ -1,19 +1,18 @@
 //! A session's command while the client has its request.
 //!
-//! It keeps its place in the outbox, with a note of what to do next. A request whose replies prove
+//! It keeps its place in the queue, with a note of what to do next. A request whose replies prove
 //! too long is deferred, and sent again when it is first in line and there is room for them.
 
-use tidemark_client_core::{Answer, Call, Failure, Lent, Mode, Returned};
+use tidemark_client_core::{Answer, Call, Failure, Lent, Mode};
 use tidemark_dpr::{Session, ShardId, Time};
 
 use super::Conversation;
-use crate::data::SentRun;
-use crate::deadlines::with_grace;
-use crate::limits::{Demand, Grant, Holdings, MAX_SHARED_REPLY_BYTES};
-use crate::outbox::{Deferred, PlaceId, Running};
-use crate::session::{Inquiry, TokenCall};
-use crate::sweep::Sweep;
-use crate::turn::{Purpose, Tag, Turn};
+use super::calls::{Deferred, Running};
+use super::inquiries::Inquiry;
+use super::runs::SentRun;
+use super::tokens::TokenCall;
+use crate::queue::Sweep;
+use crate::thread::{CallId, Demand, Holdings, MAX_SHARED_REPLY_BYTES, Purpose, Tag, Turn};
 
 /// A [`Call`] without its commands.
 pub struct Dispatch {
@@ -40,6 +39,12 @@ pub enum Pending {
 }
 
 impl Pending {
+    /// That of a token's command.
+    #[inline]
+    pub fn shard(&self) -> Option<ShardId> {
+        if let Pending::TokenCall(call) = self { Some(call.shard) } else { None }
+    }
+
     #[inline]
     pub fn holdings(&self) -> Holdings {
         let (running, replies) = match self {
@@ -70,10 +75,26 @@ impl Conversation {
         operations: u32,
         reserved_bytes: usize,
     ) -> Tag {
-        let (place, protocol, session) = (self.place(), self.protocol, session.id());
-        self.outbox
-            .suspend(place, Running { pending, session, protocol, operations, reserved_bytes });
-        turn.tag(Purpose::Place(place))
+        let (entry, protocol, session) = (self.queue.place(), self.protocol, session.id());
+        self.put_call(
+            turn,
+            Running {
+                entry,
+                pending,
+                session,
+                protocol,
+                operations,
+                reserved_bytes,
+                deferred: None,
+            },
+        )
+    }
+
+    #[inline]
+    fn put_call(&mut self, turn: &Turn, call: Running) -> Tag {
+        let id = self.calls.insert(call);
+        self.queue.suspend(id);
+        turn.tag(Purpose::Call(id))
     }
 
     /// Sends the commands in the turn's scratch, with a limit on their replies, and has the current
@@ -81,12 +102,13 @@ impl Conversation {
     #[inline]
     pub fn submit(&mut self, turn: &mut Turn, session: Session, to: Dispatch, pending: Pending) {
         let Dispatch { shard, operations, mode, deadline } = to;
-        let is_first = self.is_first();
+        let is_first = self.queue.is_first();
         let deadline = self.step_end(turn, deadline, is_first);
         let demand = Demand {
             known_bytes: 0,
-            expected_bytes: self.outbox.forecast.bytes() * operations as usize,
-            ahead_of_turn: (!is_first).then_some(self.outbox.holdings().replies),
+            expected_bytes: self.calls.forecast.bytes() * operations as usize,
+            ahead_of_turn: (!is_first)
+                .then_some(self.calls.holdings().replies + self.queue.written_bytes()),
             is_part: false,
         };
         let grant = turn.grant(demand).unwrap_or_else(|| turn.free_grant(is_first));
@@ -95,7 +117,7 @@ impl Conversation {
             Pending::TokenCall(token_call) => Some(token_call.basis.point),
             _ => None,
         };
-        let is_withheld = self.may_resend && matches!(pending, Pending::Run(_));
+        let is_withheld = self.client.may_resend() && matches!(pending, Pending::Run(_));
         let tag = self.suspend_for(turn, &session, pending, operations, grant.reserved_bytes);
         if let Some(blocked) = &self.blocked {
             turn.scratch.splice(..0, blocked.head.to_bytes());
@@ -108,6 +130,14 @@ impl Conversation {
         }
     }
 
+    /// Starts to fetch what [`complete`](Self::complete) will touch.
+    #[inline]
+    pub fn prefetch(&self, purpose: Purpose) {
+        if let Purpose::Call(id) = purpose {
+            self.calls.prefetch(id);
+        }
+    }
+
     #[inline]
     pub fn complete(
         &mut self,
@@ -117,9 +147,11 @@ impl Conversation {
         result: Result<Answer, Failure>,
     ) {
         match purpose {
-            Purpose::Place(place) => self.resume(turn, place, session, result),
-            Purpose::Batch(batch) => self.plain.complete(turn, batch, session.worldline(), result),
-            Purpose::Watch => self.plain.end_watch(),
+            Purpose::Call(id) => self.resume(turn, id, session, result),
+            Purpose::Batch(batch) => {
+                self.queue.complete_batch(turn, batch, session.worldline(), result)
+            }
+            Purpose::Watch => self.queue.end_watch(),
             Purpose::Look(waiter) => self.complete_look(turn.now.time, waiter, session, result),
             Purpose::LookCommit => self.leftovers.end_watch(),
         }
@@ -129,24 +161,27 @@ impl Conversation {
     fn resume(
         &mut self,
         turn: &mut Turn,
-        place: PlaceId,
+        id: CallId,
         session: Session,
         result: Result<Answer, Failure>,
     ) {
-        let reply_bytes = result.as_ref().map_or(0, |answer| answer.replies.len());
-        let running = self.outbox.resume(place, reply_bytes);
+        let call = self.calls.remove(id);
+        self.calls.note_replies(result.as_ref().map_or(0, |it| it.replies.len()), call.operations);
+        self.queue.resume(call.entry);
         match result {
             // A longer run is sent singly instead.
             Err(Failure::TooLong(request))
-                if running.operations == 1 || request.reply_bytes() <= MAX_SHARED_REPLY_BYTES =>
+                if call.operations == 1 || request.reply_bytes() <= MAX_SHARED_REPLY_BYTES =>
             {
-                self.outbox.forecast.note(request.reply_bytes(), running.operations);
-                let due = request.deadline().filter(|_| self.outbox.is_first(place));
-                let due = due.map(|due| with_grace(due, turn.now.time, turn.config.op_timeout));
-                self.outbox.defer(place, running, Deferred { session, request, due });
+                self.calls.forecast.note(request.reply_bytes(), call.operations);
+                let due = request.deadline().filter(|_| self.queue.is_first());
+                let due = due.map(|due| turn.with_grace(due));
+                let deferred = Some(Box::new(Deferred { session, request, due }));
+                self.put_call(turn, Running { reserved_bytes: 0, deferred, ..call });
             }
-            result => self.finish(turn, place, running, session, result),
+            result => self.finish(turn, call, session, result),
         }
+        self.queue.leave(turn);
     }
 
     /// Sends a request again whose replies were too long, if its turn has come and there is room for
@@ -154,8 +189,11 @@ impl Conversation {
     /// other commands, or behind replies that the client had not read, is not counted.
     #[inline]
     pub fn repeat_deferred(&mut self, turn: &mut Turn, is_backlogged: bool) -> bool {
+        let Some(id) = self.calls.has_deferred().then(|| self.queue.first_call()).flatten() else {
+            return false;
+        };
         let last_moment = self.last_moment(turn, true);
-        let Some(deferred) = self.outbox.first_deferred() else { return false };
+        let Some(deferred) = self.calls.deferred(id) else { return false };
         if is_backlogged {
             deferred.due = None;
             return false;
@@ -172,47 +210,37 @@ impl Conversation {
         if grant.is_none() && now < due {
             return false;
         }
-        let (place, running, Deferred { session, request, .. }) = self.outbox.take_deferred();
-        let is_allowed = self.login.as_mut().is_none_or(|it| it.still_allows(request.commands()));
-        match grant.filter(|_| now < last_moment && is_allowed) {
-            Some(grant) => self.resubmit(turn, place, running, (session, request), grant, due),
+        let mut call = self.calls.remove(id);
+        let Deferred { session, request, .. } = *call.deferred.take().expect("it was seen");
+        self.queue.resume(call.entry);
+        match grant.filter(|_| now < last_moment && self.identity.still_allows(request.commands()))
+        {
+            Some(grant) => {
+                turn.reserve(grant);
+                let tag =
+                    self.put_call(turn, Running { reserved_bytes: grant.reserved_bytes, ..call });
+                let due = self.step_end(turn, due, true);
+                turn.core.resubmit(turn.now, session, &request, grant.limit, Some(due), tag);
+            }
             None => {
-                self.plain.timeouts.note(turn, None);
-                self.finish(turn, place, running, session, Err(Failure::TooLong(request)));
+                self.note_timeout(turn);
+                self.finish(turn, call, session, Err(Failure::TooLong(request)));
             }
         }
+        self.queue.leave(turn);
         true
     }
 
-    #[cold]
-    fn resubmit(
-        &mut self,
-        turn: &mut Turn,
-        place: PlaceId,
-        running: Running,
-        (session, request): (Session, Box<Returned>),
-        grant: Grant,
-        due: Time,
-    ) {
-        turn.reserve(grant);
-        self.outbox.suspend(place, Running { reserved_bytes: grant.reserved_bytes, ..running });
-        let due = self.step_end(turn, due, true);
-        let tag = turn.tag(Purpose::Place(place));
-        turn.core.resubmit(turn.now, session, &request, grant.limit, Some(due), tag);
-    }
-
-    /// Takes a command that has a place one step further.
+    /// Takes a resumed command one step further.
     #[inline]
     fn finish(
         &mut self,
         turn: &mut Turn,
-        place: PlaceId,
         Running { pending, protocol, .. }: Running,
         session: Session,
         result: Result<Answer, Failure>,
     ) {
         let latest_protocol = std::mem::replace(&mut self.protocol, protocol);
-        self.resumed = Some(place);
         match pending {
             Pending::Run(run) => self.finish_run(turn, session, run, result),
             Pending::Sweep(sweep) => self.continue_sweep(turn, session, sweep, result),
@@ -227,7 +255,6 @@ impl Conversation {
             Pending::Commit => self.finish_commit(turn, session, result),
         }
         self.file_reply(turn);
-        (self.protocol, self.resumed) = (latest_protocol, None);
-        self.outbox.drain(&mut self.output, &mut self.held_tokens, turn.spare);
+        self.protocol = latest_protocol;
     }
 }

@@ -1,4 +1,4 @@
-//! Asking the driver, a few times a second, whether the [patient](crate::patience) clients are still there.
+//! Asking the driver, a few times a second, whether the [patient](crate::client::Patience) clients are still there.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,8 +6,9 @@ use std::time::Duration;
 use tidemark_client_core::Core;
 use tidemark_dpr::{Now, Time};
 
-use super::{ConnectionId, Gateway};
-use crate::{Contact, Tag};
+use super::Gateway;
+use crate::connection::Contact;
+use crate::thread::{ConnectionId, Tag};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
@@ -54,7 +55,7 @@ impl Gateway {
         for id in self.contacts.patient.clone() {
             let (slot, mut turn) = self.lend(now, core, id);
             let is_decided = slot.connection.review_contact(&mut turn, || ask(id));
-            if !slot.connection.is_patient() {
+            if !slot.connection.conversation.client.is_patient() {
                 self.wake(id);
             }
             self.contacts.is_undecided |= !is_decided;

@@ -3,8 +3,8 @@
 use tidemark_client_core::Core;
 use tidemark_dpr::{Now, Time};
 
-use super::{ConnectionId, Gateway};
-use crate::Tag;
+use super::Gateway;
+use crate::thread::{ConnectionId, Tag};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Service {
@@ -36,7 +36,7 @@ impl Gateway {
     /// Every connection is to finish as soon as that is safe. Call it once, and accept no more.
     pub fn handle_stop(&mut self, now: Time) {
         self.service = Service::Stopping;
-        self.slots.iter_mut().flatten().for_each(|slot| slot.connection.stop(now));
+        self.slots.iter_mut().flatten().for_each(|slot| slot.connection.conversation.stop(now));
         self.wake_all();
     }
 
@@ -50,17 +50,18 @@ impl Gateway {
 
     /// In a stop: whether all that is left is to wait for clients that are slow to read or to send.
     pub fn only_awaits_clients(&self) -> bool {
-        !self.slots.iter().flatten().any(|slot| slot.connection.is_at_work())
+        !self.slots.iter().flatten().any(|slot| slot.connection.conversation.is_at_work())
     }
 
     /// Whether the peer has written, and is known to close its end when it has read to the end of this one.
     pub fn closes_once_it_has_read(&self, id: ConnectionId) -> bool {
-        self.connection(id).closes_once_it_has_read()
+        let client = &self.connection(id).conversation.client;
+        client.has_written_without_token() && client.library().keeps_replies
     }
 
     /// Whether the peer has sent anything.
     pub fn has_spoken(&self, id: ConnectionId) -> bool {
-        self.connection(id).has_spoken()
+        self.connection(id).conversation.client.has_spoken()
     }
 
     /// Call it once after each poll, before any request can be sent.
@@ -72,7 +73,7 @@ impl Gateway {
             core.give_up(now, |tag| {
                 let connection = self.connection(tag.connection);
                 connection.is_forsaken(&self.gaps, now.time)
-                    && connection.has_written_without_token()
+                    && connection.conversation.client.has_written_without_token()
             });
         }
         self.contacts.tick(now.time);

@@ -10,8 +10,8 @@ use tidemark_command::SubscriptionId;
 use tidemark_dpr::{Time, long_turn};
 use tidemark_proto::Delivery;
 
-use super::{ConnectionId, Gateway};
-use crate::Tag;
+use super::Gateway;
+use crate::thread::{ConnectionId, Tag};
 
 /// The longest that a thread's first subscription holds back the gateway's `PUBLISH` commands.
 const MAX_PUBLISH_DELAY: Duration = Duration::from_millis(50);
@@ -93,8 +93,8 @@ impl Gateway {
             let holdings = self.holdings;
             if delivery.marks_loss {
                 self.end_subscriber(id);
-            } else if !self.slot(id).connection.deliver(topic, delivery, holdings) {
-                let peer = self.connection(id).peer();
+            } else if !self.slot(id).connection.conversation.deliver(topic, delivery, holdings) {
+                let peer = self.connection(id).conversation.peer();
                 tracing::warn!(%peer, "dropped a subscriber that does not read its messages");
                 self.handle_reset(id);
             }
@@ -116,7 +116,7 @@ impl Gateway {
             let owner = self.topics.subscribers(topic, Bound::Included(refused), refused).next();
             let (_, id) = owner.expect("a subscription that has not ended has a connection");
             let slot = self.slots[id.0].as_mut().expect("a subscriber is connected");
-            slot.connection.refuse_subscription(&mut self.topics, id, refused);
+            slot.connection.conversation.refuse_subscription(&mut self.topics, id, refused);
             self.topics.announce_ended(listener);
             self.wake(id);
         }
@@ -129,10 +129,10 @@ impl Gateway {
 
     #[cold]
     pub(super) fn end_subscriber(&mut self, id: ConnectionId) {
-        let peer = self.connection(id).peer();
+        let peer = self.connection(id).conversation.peer();
         tracing::info!(%peer, "disconnected a subscriber that may have missed a message");
         self.topics.remove_all(id);
-        self.slot(id).connection.end_subscriber();
+        self.slot(id).connection.conversation.end_subscriber();
         self.wake(id);
     }
 }

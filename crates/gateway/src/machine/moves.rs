@@ -4,7 +4,7 @@ use tidemark_client_core::Core;
 use tidemark_command::TopicKind;
 
 use super::Gateway;
-use crate::Tag;
+use crate::thread::Tag;
 
 impl Gateway {
     #[inline]
@@ -15,9 +15,9 @@ impl Gateway {
             let all = self.topics.all().filter(|(topic, _)| topic.kind == TopicKind::ShardChannel);
             let ended = all.filter(|(topic, _)| home.has_lost_key(view, &topic.name));
             for (topic, id) in ended.map(|(topic, id)| (topic.clone(), id)).collect::<Vec<_>>() {
-                if !self.slot(id).connection.keeps_sharded_subscriptions() {
+                if !self.slot(id).connection.conversation.keeps_sharded_subscriptions() {
                     self.topics.remove(id, &topic);
-                    self.slot(id).connection.end_sharded_subscription(&topic.name);
+                    self.slot(id).connection.conversation.end_sharded_subscription(&topic.name);
                     self.wake(id);
                 }
             }

@@ -2,7 +2,7 @@
 
 use tidemark_command::{Access, Keys, Spec};
 
-use crate::catalog::Verb;
+use crate::command::Verb;
 
 pub const CATEGORIES: [&str; 10] = [
     "all",
@@ -117,7 +117,7 @@ impl Call<'_> {
             "transaction" => is_any_of("multi exec discard watch unwatch"),
             "blocking" => matches!(
                 Verb::named(self.name.as_bytes()),
-                Some(Verb::Blocking | Verb::Wait | Verb::WaitAof)
+                Verb::Blocking | Verb::Wait | Verb::WaitAof
             ),
             "pubsub" => self.name.ends_with("subscribe") || is_any_of("publish spublish pubsub"),
             _ => false,
@@ -130,7 +130,7 @@ mod tests {
     use tidemark_command::SPECS;
 
     use super::*;
-    use crate::catalog;
+    use crate::command::command_names;
 
     /// A line for each category: its name, and what Valkey 9.1's `ACL CAT` lists of our commands.
     const VALKEY: &str = include_str!("valkey-categories.txt");
@@ -142,7 +142,7 @@ mod tests {
         for line in VALKEY.lines() {
             let (category, listed) = line.split_once(' ').unwrap();
             // None of the subcommands of `CLUSTER` that Valkey has in a category exists here.
-            for name in catalog::names().filter(|it| !ONLY_OURS.contains(it) && *it != "cluster") {
+            for name in command_names().filter(|it| !ONLY_OURS.contains(it) && *it != "cluster") {
                 let spec = SPECS.iter().find(|spec| spec.name == name);
                 let mut rows: Vec<_> = subcommands(name).filter(|_| name != "multi").collect();
                 rows.extend(rows.is_empty().then_some(""));

@@ -8,10 +8,7 @@ use tidemark_command::{Command, Keys, SPECS, Topic, TopicKind, encode_command, g
 
 use super::calls::{Call, needs_no_login, subcommands};
 use super::rules::User;
-use crate::catalog::Verb;
-use crate::chain::{is_chain_word, is_whole_word, split_whole};
-use crate::keyword::Keyword;
-use crate::refusal::Refusal;
+use crate::command::{Keyword, Refusal, Verb, Words, is_chain_word, is_whole_word, split_whole};
 
 const LACKS_KEY: &str = "this user has no permissions to access one of the keys used as arguments";
 const LACKS_CHANNEL: &str =
@@ -48,12 +45,12 @@ impl Checker {
         let budget = Budget::new();
         let carries = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY");
         let command = match args {
-            [name, word, rest @ ..] if Verb::named(name) == Some(Verb::Session) => {
+            [name, word, rest @ ..] if Verb::named(name) == Verb::Session => {
                 self.check_implied("session", word)?;
                 rest.get(1..).filter(|_| carries(word)).unwrap_or_default()
             }
             [name, ..] if is_chain_word(name) => args,
-            [name, kind] if is_chain_word(kind) && Verb::named(name) == Some(Verb::Multi) => {
+            [name, kind] if is_chain_word(kind) && Verb::named(name) == Verb::Multi => {
                 self.check_implied("chain", b"")?;
                 return self.check_within(args, &budget).map(drop);
             }
@@ -116,8 +113,8 @@ impl Checker {
         command: Option<Command>,
         budget: &Budget,
     ) -> Result<bool, String> {
-        let verb = args.first().and_then(|name| Verb::named(name));
-        if command.is_none() && verb.is_none() {
+        let verb = Words::of(args).verb;
+        if command.is_none() && matches!(verb, Verb::Data | Verb::Script) {
             // It gets the error that anyone would.
             return Ok(false);
         }
@@ -126,11 +123,11 @@ impl Checker {
         }
         let rest = args[1..].iter().copied();
         match (verb, command) {
-            (Some(Verb::Publish), _) => self.check_topics(rest.take(1), TopicKind::Channel, budget),
-            (Some(Verb::Subscribe(kind)), _) => self.check_topics(rest, kind, budget),
-            (Some(Verb::Watch), _) => self.check_keys(rest, false, budget),
+            (Verb::Publish, _) => self.check_topics(rest.take(1), TopicKind::Channel, budget),
+            (Verb::Subscribe(kind), _) => self.check_topics(rest, kind, budget),
+            (Verb::Watch, _) => self.check_keys(rest, false, budget),
             // To a shard, its arguments would be commands.
-            (Some(Verb::Exec), _) if args.len() > 1 => Err("EXEC takes no arguments".to_owned()),
+            (Verb::Exec, _) if args.len() > 1 => Err("EXEC takes no arguments".to_owned()),
             (_, Some(it)) if it.reads_by_pattern() && !self.user.may_read_all_keys() => {
                 Err(LACKS_KEY.to_owned())
             }

@@ -7,7 +7,7 @@ use tidemark_command::SPECS;
 use tidemark_command::permit::{Permit, Rule};
 
 use super::calls::{CATEGORIES, Call, needs_no_login, subcommands};
-use crate::catalog;
+use crate::command::command_names;
 
 const MAX_RULES: usize = 1024;
 const MAX_WORD_BYTES: usize = 1024;
@@ -176,7 +176,7 @@ impl User {
 fn check_target(allows: bool, target: &str) -> Result<(), String> {
     let (name, part) = target.split_once('|').map_or((target, None), |(a, b)| (a, Some(b)));
     // Forbidding a command that does not exist is harmless, unless it is a misspelling.
-    if !catalog::names().any(|it| it == name) {
+    if !command_names().any(|it| it == name) {
         return Err("there is no command of that name".to_owned());
     }
     if !allows && needs_no_login(name) {

@@ -1,0 +1,159 @@
+//! What is known of the program at the other end of a connection, and so what it may do by itself.
+//!
+//! A client that has not sent `SESSION BEGIN` may replace a broken connection unseen, and send commands
+//! again. So it is not left in [`silence`] until it does, nor told that a fault kept its write from running.
+//! A clean stop leaves it no reason to either ([`stopping`]). A few rules go by the name of its library
+//! ([`libraries`]), and an application that cannot survive an error waits out any outage ([`patience`]).
+
+mod libraries;
+mod patience;
+mod pause;
+mod silence;
+mod stopping;
+
+use tidemark_client_core::NO_DEADLINE_YET;
+use tidemark_dpr::Time;
+
+pub use self::libraries::Dismissal;
+use self::libraries::{IOREDIS, Library};
+pub use self::patience::Patience;
+use self::patience::shows_patience;
+pub use self::pause::Input;
+use self::silence::Silence;
+use self::stopping::Pieces;
+pub use self::stopping::{
+    ANSWER_TIMEOUT, HELD_BYTES, RUN_TIMEOUT, Repeats, STOP_TIMEOUT, Stopping,
+};
+use crate::command::{Verb, Words};
+use crate::thread::Turn;
+
+/// What a connection knows of its client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    There,
+    /// There is no room to read all that it has sent, so its close would not be seen.
+    Unknown,
+    Gone,
+}
+
+#[derive(Default)]
+pub struct Client {
+    library: Library,
+    /// It has named a library, or has sent more than the commands that set up a connection.
+    has_opened: bool,
+    has_begun_session: bool,
+    has_spoken: bool,
+    has_written_without_token: bool,
+    has_written_with_token: bool,
+    silence: Silence,
+    pieces: Pieces,
+    patience: Patience,
+}
+
+impl Client {
+    #[inline]
+    pub fn library(&self) -> Library {
+        self.library
+    }
+
+    /// No later name makes a library safe that has shown that it resends.
+    pub fn note_library(&mut self, name: &[u8]) {
+        let resends_unanswered = self.library.resends_unanswered;
+        (self.library, self.has_opened) = (Library::named(name), true);
+        self.library.resends_unanswered |= resends_unanswered;
+    }
+
+    #[inline]
+    pub fn has_opened(&self) -> bool {
+        self.has_opened
+    }
+
+    /// iovalkey, and ioredis before 5.8, give no name. They are known by a bare `INFO` that follows
+    /// nothing but the commands which set up a connection.
+    pub fn note_command(&mut self, Words { verb, args }: Words) {
+        if !self.has_opened && verb == Verb::Info && args.len() == 1 {
+            self.library.resends_unanswered = IOREDIS.resends_unanswered;
+            self.library.dismissal = IOREDIS.dismissal;
+        }
+        self.has_opened |= !matches!(verb, Verb::Auth | Verb::Hello | Verb::Select | Verb::Client);
+    }
+
+    /// It denies that it [`may_resend`](Self::may_resend).
+    pub fn begin_session(&mut self) {
+        self.has_begun_session = true;
+    }
+
+    #[inline]
+    pub fn may_resend(&self) -> bool {
+        !self.has_begun_session
+    }
+
+    /// One that has not is about to, and a drained worker lets it. Some clients never retry a handshake.
+    pub fn has_spoken(&self) -> bool {
+        self.has_spoken
+    }
+
+    /// It is then never dropped for room. A reply may be the only copy of what was popped, and even
+    /// if that has left, a stock client would run its whole pipeline again.
+    #[inline]
+    pub fn has_written_without_token(&self) -> bool {
+        self.has_written_without_token
+    }
+
+    /// A write to every shard has started. It limits no silence until it has ended.
+    pub fn note_sweeping_write(&mut self) {
+        self.has_written_without_token = true;
+    }
+
+    #[inline]
+    pub fn note_token_write_if(&mut self, is_write: bool) {
+        self.has_written_with_token |= is_write;
+    }
+
+    /// It was answered from memory, so a wait without a token is then refused.
+    pub fn has_written_with_token(&self) -> bool {
+        self.has_written_with_token
+    }
+
+    #[inline]
+    pub fn begin_turn(&mut self, now: Time) {
+        self.pieces.begin_turn(now);
+    }
+
+    /// Whether it may be between two pieces of a pipeline.
+    pub fn may_go_on(&self, now: Time) -> bool {
+        self.pieces.may_go_on(now)
+    }
+
+    #[inline]
+    pub fn patience(&self) -> Patience {
+        self.patience
+    }
+
+    #[inline]
+    pub fn is_patient(&self) -> bool {
+        self.patience == Patience::Patient
+    }
+
+    pub fn set_patience(&mut self, patience: Patience) {
+        self.patience = patience;
+    }
+
+    /// A library that may give up, and send its writes again, is never patient.
+    pub fn note_application(&mut self, args: &[&[u8]]) {
+        if self.patience == Patience::Unknown
+            && self.library.waits_without_limit
+            && shows_patience(args)
+        {
+            self.patience = Patience::Patient;
+        }
+    }
+
+    /// Takes away the current command's deadline, if the client is patient.
+    #[inline]
+    pub fn apply_patience(&self, turn: &mut Turn) {
+        if self.is_patient() {
+            (turn.deadline, turn.is_overdue) = (NO_DEADLINE_YET, false);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Looks whose command has ended without their reply.
+//!
+//! A pop's reply may wait for a commit, and its client may time out meanwhile. What it took is then
+//! pushed back where it came from. The push depends on the pop, so it never survives without it. It is
+//! sent again until it is committed, or the pop is lost.
+//!
+//! It carries a note that came with the pop's reply. By that, the shard drops what others would have
+//! removed meanwhile, and restores the elements' order and their key's deadline. If the client does get
+//! the reply, the note goes back by itself, so that the shard can forget the pop.
+
+use std::time::Duration;
+
+use tidemark_client_core::{Call, Failure, Mode};
+use tidemark_command::annex::Annex;
+use tidemark_command::{Command, Database, Keys, Reply, encode_command};
+use tidemark_dpr::Time;
+use tidemark_proto::WaiterId;
+
+use super::look::{Fate, Look, Ran};
+use crate::thread::{Purpose, Turn};
+
+/// How often a shard that lacks memory is offered the elements.
+const OFFER_EVERY: Duration = Duration::from_secs(1);
+
+/// A connection is not finished while it has any.
+#[derive(Default)]
+pub struct Leftovers {
+    looks: Vec<Leftover>,
+    /// How many waits for a look's commit have yet to end.
+    pub(super) watches: usize,
+}
+
+struct Leftover {
+    database: Database,
+    /// The blocking command, and then the push that undoes it.
+    command: Vec<u8>,
+    /// The latest request for that.
+    look: Look,
+    /// Set once the pop is known to have taken something.
+    pop: Option<Ran>,
+    offer_at: Option<Time>,
+}
+
+impl Leftovers {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.looks.is_empty() && self.watches == 0
+    }
+
+    pub(super) fn add(
+        &mut self,
+        turn: &mut Turn,
+        database: Database,
+        command: Vec<u8>,
+        look: Look,
+    ) {
+        self.looks.push(Leftover { database, command, look, pop: None, offer_at: None });
+        self.tend(turn);
+    }
+
+    /// Tells the shard that this look's reply has gone to the client. Nothing depends on the answer.
+    pub(super) fn note_delivery(&mut self, turn: &mut Turn, database: Database, look: &Look) {
+        let Some(command) = look.reply().and_then(|it| delivery_of(database, it)) else { return };
+        let Some(pop) = look.ran() else { return };
+        let deadline = turn.now.time + turn.config.op_timeout;
+        let look = send_after(turn, pop, look, &command, Some(deadline));
+        self.looks.push(Leftover { database, command, look, pop: None, offer_at: None });
+    }
+
+    pub(super) fn look_of(&mut self, waiter: WaiterId) -> &mut Look {
+        let mut looks = self.looks.iter_mut().map(|it| &mut it.look);
+        looks.find(|look| look.waiter == waiter).expect("a look outlives its request")
+    }
+
+    pub fn end_watch(&mut self) {
+        self.watches -= 1;
+    }
+
+    #[cold]
+    pub fn tend(&mut self, turn: &mut Turn) {
+        self.looks.retain_mut(|leftover| leftover.advance(turn, &mut self.watches));
+    }
+
+    #[inline]
+    pub fn alarm(&self) -> Option<Time> {
+        self.looks.iter().filter_map(|it| it.offer_at).min()
+    }
+
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.looks.iter().map(|it| it.command.len() + it.look.reply_bytes()).sum()
+    }
+}
+
+impl Leftover {
+    /// Returns whether there is more to do.
+    fn advance(&mut self, turn: &mut Turn, watches: &mut usize) -> bool {
+        let Some((_, result)) = self.look.outcome.as_deref() else { return true };
+        match (self.pop, result) {
+            (None, Ok(answer)) if self.look.has_found() && is_pop(&self.command) => {
+                let Some(push) = push_for(self.database, &self.command, &answer.replies) else {
+                    return give_up("the reply was malformed");
+                };
+                (self.command, self.pop) = (push, self.look.ran());
+            }
+            (None, _) => return false,
+            (Some(_), Ok(_)) => match self.look.await_commit(turn, watches) {
+                Fate::Open => return true,
+                Fate::Lost => {}
+                Fate::Committed if self.look.has_found() => return false,
+                Fate::Committed => return give_up("its key no longer takes it"),
+                Fate::Forgotten => return give_up("the cluster was out of reach for too long"),
+            },
+            // Its session held nothing but the pop.
+            (Some(_), Err(Failure::Lost(_))) => return false,
+            (Some(_), Err(Failure::OutOfMemory)) => {
+                if turn.now.time < *self.offer_at.get_or_insert(turn.now.time + OFFER_EVERY) {
+                    return true;
+                }
+            }
+            (Some(_), Err(failure)) => return give_up(&failure.to_string()),
+        }
+        let Some(pop) = self.pop else { return false };
+        (self.look, self.offer_at) = (send_after(turn, pop, &self.look, &self.command, None), None);
+        true
+    }
+}
+
+/// Sends a command that survives only if the pop does, and returns the look that awaits its reply.
+fn send_after(
+    turn: &mut Turn,
+    pop: Ran,
+    last: &Look,
+    commands: &[u8],
+    deadline: Option<Time>,
+) -> Look {
+    let &Look { waiter, shard, .. } = last;
+    let call = Call { shard, commands, operations: 0, mode: Mode::Plain, deadline };
+    turn.core.submit(turn.now, pop.session(turn.now.time), call, turn.tag(Purpose::Look(waiter)));
+    Look::new(waiter, shard, 0)
+}
+
+fn give_up(why: &str) -> bool {
+    tracing::warn!(why, "could not put back what was popped for a client that had left");
+    false
+}
+
+/// Whether the reply to a blocking command is the only copy of what it takes.
+pub fn is_pop(command: &[u8]) -> bool {
+    let keys = Command::parse(command).map(|(command, _)| command.spec().keys);
+    matches!(keys, Ok(Keys::BeforeTimeout | Keys::AfterTimeout))
+}
+
+/// The command that undoes a pop which gave this reply.
+fn push_for(database: Database, pop: &[u8], reply: &[u8]) -> Option<Vec<u8>> {
+    let (pop, mut words) = (Command::parse(pop).ok()?.0, Vec::new());
+    let (reply, note) = Reply::decode(reply).ok()?;
+    flatten(reply, &mut words);
+    let (key, taken) = words.split_first()?;
+    let end = pop.args().nth(2 + pop.keys().count());
+    let mut args: Vec<&[u8]> = match pop.spec().name {
+        "blpop" => vec![b"lpush", key],
+        "blmpop" if end?.eq_ignore_ascii_case(b"left") => vec![b"lpush", key],
+        "brpop" | "blmpop" => vec![b"rpush", key],
+        // A member that has been added again keeps its newer score.
+        _ => vec![b"zadd", key, b"nx"],
+    };
+    // That also puts each score before its member.
+    args.extend(taken.iter().rev().map(Vec::as_slice));
+    let mut push = Vec::new();
+    database.write_prefix(&mut push);
+    encode_command(&mut push, &args);
+    if let Ok((Reply::Bulk(note), _)) = Reply::decode(note) {
+        Annex::attach_pop_note(&mut push, &note);
+    }
+    Some(push)
+}
+
+/// The command which says that this reply of a pop was delivered. `None` if it has no note.
+fn delivery_of(database: Database, reply: &[u8]) -> Option<Vec<u8>> {
+    let (Reply::Array(parts), note) = Reply::decode(reply).ok()? else { return None };
+    let (Reply::Bulk(key), (Reply::Bulk(note), _)) = (parts.first()?, Reply::decode(note).ok()?)
+    else {
+        return None;
+    };
+    let mut command = Vec::new();
+    database.write_prefix(&mut command);
+    encode_command(&mut command, &[b"lpop", key.as_slice(), b"0"]);
+    Annex::attach_delivered_note(&mut command, &note);
+    Some(command)
+}
+
+fn flatten(reply: Reply, words: &mut Vec<Vec<u8>>) {
+    match reply {
+        Reply::Bulk(word) => words.push(word),
+        Reply::Double(score) => words.push(format!("{score:e}").into_bytes()),
+        Reply::Array(all) => all.into_iter().for_each(|it| flatten(it, words)),
+        Reply::Pairs(all) => {
+            all.into_iter().flat_map(<[Reply; 2]>::from).for_each(|it| flatten(it, words));
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,70 @@
+//! A chain that has no token. The cluster drives it, and the gateway only waits.
+//!
+//! `CHAIN` is one command, so no client can scatter its steps or send some of them again. `MULTI CHAIN`
+//! needs `SESSION BEGIN`, by which a client says that it does neither.
+//!
+//! On the session port it is the next operation of the connection's session. On the other two it has
+//! a session of its own. Either way it runs alone on its connection.
+
+use tidemark_client_core::{Answer, Failure, Mode};
+use tidemark_dpr::Session;
+
+use super::Conversation;
+use super::dispatch::Step;
+use super::pending::{Dispatch, Pending};
+use crate::command::{Port, Refusal, Start, Wait, read_whole};
+use crate::thread::Turn;
+
+impl Conversation {
+    /// A command that must wait is offered again, so nothing of it is kept meanwhile.
+    pub fn start_chain(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Start<Step> {
+        self.transaction = Some(Box::new(read_whole(turn.now.time, self.database, args)?));
+        let outcome = self.admit_transaction(turn).and_then(|()| self.exec_chain(turn));
+        self.transaction = None;
+        outcome
+    }
+
+    pub fn exec_chain(&mut self, turn: &mut Turn) -> Start<Step> {
+        self.require_session_if(true)?;
+        if self.port == Port::Session {
+            self.hold_data(turn, true)?;
+        } else {
+            Wait::ForEarlier.when(!self.is_idle())?;
+            self.allow_attempt(turn, true, true)?;
+        }
+        let chain = self.transaction.take().expect("the caller checked");
+        let slot = chain.encode_chain(turn.scratch, self.database)?;
+        self.client.note_write_if(true);
+        let (session, bytes) = (self.take_session(), turn.scratch.len());
+        let mode = if self.port == Port::Session { Mode::Native } else { Mode::Plain };
+        let to =
+            Dispatch { shard: turn.shard_of(slot), operations: 1, mode, deadline: turn.deadline };
+        self.submit(turn, session, to, Pending::Chain { bytes });
+        Ok(Step::Taken)
+    }
+
+    pub fn finish_chain(
+        &mut self,
+        turn: &mut Turn,
+        session: Session,
+        result: Result<Answer, Failure>,
+    ) {
+        let is_own = self.port == Port::Session;
+        self.session = Some(if is_own { session } else { turn.core.new_session() });
+        self.has_finished_chain = result.is_ok();
+        let failure = match result {
+            Ok(answer) => return self.relay(&answer.replies, 1),
+            // It has run, and there was no room for its reply.
+            Err(Failure::TooLong(_)) => Failure::InDoubt,
+            Err(failure) => failure,
+        };
+        // Bad input halts nothing, just as when it is found while the chain is queued.
+        if is_own && !matches!(failure, Failure::Invalid(_)) {
+            self.withhold(turn, 1, turn.now.time);
+            self.fail_data(failure, 1, true);
+        } else {
+            let refusal = self.of_attempt(Refusal::of_connection(failure), true);
+            self.reply().error(refusal);
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Which connections may start commands, when clients offer more than the cluster can run.
+//!
+//! A thread keeps about [`WINDOW`] commands at the workers. More would not run any sooner. They would
+//! wait there, time out together, and be left in doubt. So past that, connections queue for *shares*,
+//! and each is read only about one share ahead. The rest stays in the sockets, and TCP slows the senders.
+//!
+//! A share is what the thread has started in the last half of a timeout, divided among its busy
+//! connections. So each hears something that often, and its batches are as long as that allows.
+//! The order is that of self-clocked fair queueing: one that asks for a tenth as much waits a tenth as long.
+//!
+//! Commands for a shard that is down would hold the window shut. So those of a connection that waits for
+//! such a shard do not count towards it. Nor do any, once it has been shut for [`MAX_SHUT`]. They then
+//! hold up only their own connections.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+
+use super::tag::ConnectionId;
+
+/// About 20 ms of work for a thread, and as much as one connection may have unanswered.
+const WINDOW: usize = 16_384;
+const MAX_SHUT: Duration = Duration::from_millis(250);
+const FADE_EVERY: Duration = Duration::from_millis(50);
+/// So many bytes of commands are as much load as one more command.
+pub const BYTES_PER_COMMAND: usize = 4 << 10;
+const MIN_SHARE: Work = Work { commands: 4, bytes: 2 << 10 };
+pub const MAX_SHARE_BYTES: usize = 64 << 10;
+/// A connection that has no more than this at the workers, and to start, need not queue.
+const LIGHT: Work = Work { commands: 16, bytes: 1 << 10 };
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Work {
+    pub commands: usize,
+    /// Of input.
+    pub bytes: usize,
+}
+
+/// What a connection has at the workers.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    pub commands: usize,
+    /// Its oldest command is for a shard that nobody serves.
+    pub is_stuck: bool,
+}
+
+/// One connection's part.
+#[derive(Default)]
+pub struct Flow {
+    /// How much of its input it may start without queueing again.
+    credit_bytes: usize,
+    /// How much input it had when a command of its last turn was held back.
+    held_bytes: Option<usize>,
+    /// Its place in the queue, and the credit that it will get.
+    queued: Option<(u64, usize)>,
+    /// Since its last turn.
+    started: Work,
+    /// What it has at the workers.
+    load: usize,
+    /// The part of that which counts towards the window of this number.
+    in_window: (u64, usize),
+    is_busy: bool,
+}
+
+impl Flow {
+    /// Whether its next command may start. `share` is set while connections must queue.
+    #[inline]
+    pub fn admits(&mut self, share: Option<Work>, input_bytes: usize) -> bool {
+        let is_light = || input_bytes <= LIGHT.bytes && self.load <= LIGHT.commands;
+        let is_admitted = share.is_none() || self.credit_bytes > 0 || is_light();
+        self.held_bytes = (!is_admitted).then_some(input_bytes);
+        is_admitted
+    }
+
+    #[inline]
+    pub fn note_started(&mut self, bytes: usize) {
+        self.credit_bytes = self.credit_bytes.saturating_sub(bytes);
+        self.started.commands += 1;
+        self.started.bytes += bytes;
+    }
+
+    /// Whether it is queued, or will be after this turn.
+    #[inline]
+    pub fn is_held(&self, share: Option<Work>) -> bool {
+        self.is_queued()
+            || (self.held_bytes.is_some() && share.is_some_and(|it| self.may_queue(it)))
+    }
+
+    /// One that still has much of a share at the workers has another turn when some of that comes back.
+    fn may_queue(&self, share: Work) -> bool {
+        self.load <= share.commands / 4
+    }
+
+    #[inline]
+    pub fn is_queued(&self) -> bool {
+        self.queued.is_some()
+    }
+}
+
+#[derive(Default)]
+pub struct FairQueue {
+    /// By when each would finish its share, if all were served a byte at a time.
+    waiting: BTreeSet<(u64, ConnectionId)>,
+    /// That of the last to be served.
+    virtual_time: u64,
+    /// The sums over all flows.
+    load: usize,
+    in_window: usize,
+    busy: usize,
+    window_number: u64,
+    /// When the window last had room.
+    open_at: Time,
+    faded_at: Time,
+    /// It fades, so as to cover about half of a timeout.
+    started: Work,
+}
+
+impl FairQueue {
+    #[inline]
+    pub fn tick(&mut self, now: Time, op_timeout: Duration) {
+        if self.in_window < WINDOW {
+            self.open_at = now;
+        } else if now >= self.open_at + MAX_SHUT {
+            (self.window_number, self.in_window, self.open_at) = (self.window_number + 1, 0, now);
+        }
+        if now >= self.faded_at + FADE_EVERY {
+            let kept = (-(now - self.faded_at).div_duration_f64(op_timeout / 2)).exp();
+            let fade = |sum: usize| (sum as f64 * kept) as usize;
+            let Work { commands, bytes } = self.started;
+            (self.started, self.faded_at) =
+                (Work { commands: fade(commands), bytes: fade(bytes) }, now);
+        }
+    }
+
+    /// Set if this flow must queue. The load of one alone has its own bounds.
+    #[inline]
+    pub fn share_for(&self, flow: &Flow) -> Option<Work> {
+        let is_crowded = self.load >= WINDOW && self.load > flow.load;
+        (is_crowded || !self.waiting.is_empty()).then(|| self.share())
+    }
+
+    fn share(&self) -> Work {
+        let (Work { commands, bytes }, busy) = (self.started, self.busy.max(1));
+        Work {
+            commands: (commands / busy).max(MIN_SHARE.commands),
+            bytes: (bytes / busy).clamp(MIN_SHARE.bytes, MAX_SHARE_BYTES),
+        }
+    }
+
+    /// Takes note of a connection's turn, after which it has `load` at the workers. Returns how many
+    /// commands it started.
+    #[inline]
+    pub fn account(&mut self, id: ConnectionId, flow: &mut Flow, load: Load) -> usize {
+        let Load { commands: load, is_stuck } = load;
+        let started = std::mem::take(&mut flow.started);
+        self.started.commands += started.commands;
+        self.started.bytes += started.bytes;
+        let before = if flow.in_window.0 == self.window_number { flow.in_window.1 } else { 0 };
+        let most = before + started.commands + started.bytes / BYTES_PER_COMMAND;
+        let in_window = if is_stuck { 0 } else { load.min(most) };
+        self.in_window = self.in_window - before + in_window;
+        self.load = self.load - flow.load + load;
+        (flow.load, flow.in_window) = (load, (self.window_number, in_window));
+        if let Some(held_bytes) = flow.held_bytes.take().filter(|_| !flow.is_queued()) {
+            self.enqueue(id, flow, held_bytes);
+        }
+        let is_busy = load > 0 || flow.is_queued();
+        self.busy = self.busy - usize::from(flow.is_busy) + usize::from(is_busy);
+        flow.is_busy = is_busy;
+        started.commands
+    }
+
+    fn enqueue(&mut self, id: ConnectionId, flow: &mut Flow, held_bytes: usize) {
+        let share = self.share();
+        if flow.may_queue(share) {
+            // Shares change, and what was read for one should not wait for two.
+            let credit_bytes = held_bytes.min(2 * share.bytes);
+            let finish = self.virtual_time + credit_bytes as u64;
+            flow.queued = Some((finish, credit_bytes));
+            self.waiting.insert((finish, id));
+        }
+    }
+
+    /// The connection whose share comes next, if the window has room for it.
+    #[inline]
+    pub fn next(&self) -> Option<ConnectionId> {
+        self.waiting.first().filter(|_| self.in_window < WINDOW).map(|&(_, id)| id)
+    }
+
+    pub fn grant(&mut self, now: Time, id: ConnectionId, flow: &mut Flow) {
+        let (finish, credit_bytes) = flow.queued.take().expect("it was next");
+        self.waiting.remove(&(finish, id));
+        (self.virtual_time, flow.credit_bytes, self.open_at) = (finish, credit_bytes, now);
+    }
+
+    pub fn remove(&mut self, id: ConnectionId, flow: &mut Flow) {
+        if let Some((finish, _)) = flow.queued.take() {
+            self.waiting.remove(&(finish, id));
+        }
+        self.account(id, flow, Load::default());
+    }
+
+    /// When the window has room, at the latest.
+    #[inline]
+    pub fn alarm(&self) -> Option<Time> {
+        let opens_at = || if self.in_window < WINDOW { Time(0) } else { self.open_at + MAX_SHUT };
+        (!self.waiting.is_empty()).then(opens_at)
+    }
+}

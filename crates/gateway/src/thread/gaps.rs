@@ -1,0 +1,106 @@
+//! Whether the gateway is in touch with its cluster, and what a *gap* in that means for its clients.
+//!
+//! A gap begins when the view has gone unconfirmed for a lease, or the gateway has not run for that
+//! long. By then a client may have given up, sent its write elsewhere, and followed it with others.
+//! So each connection that was open during a gap is *suspect*:
+//!
+//! - It starts nothing until it has been read to its end, where a hang-up would be.
+//! - If its client hangs up, no write of its that has no token is started or sent again.
+//!
+//! It stays suspect for as long again as the gap lasted, since TCP may take that long to resend.
+//! If a gap goes on, the gateway is *out of touch*, and cluster clients are sent away.
+
+use std::time::Duration;
+
+use tidemark_client_core::Core;
+use tidemark_dpr::{Now, Time};
+
+use super::tag::Tag;
+
+/// A view is confirmed only a few times a second, however short the lease.
+const MIN_LEASE: Duration = Duration::from_millis(600);
+/// From when a gap is noticed until the gateway is out of touch. A standby leads well within that.
+const LEASES_TO_CONFIRM: u32 = 4;
+/// TCP's longest pause between two attempts.
+const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
+
+/// Counts the driver's polls of its sockets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Poll(u64);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Touch {
+    #[default]
+    In,
+    /// Its view is old enough, but it was not running, and has yet to ask.
+    Unsure,
+    Out,
+}
+
+#[derive(Default)]
+pub struct Gaps {
+    pub touch: Touch,
+    pub poll: Poll,
+    /// The one after which the latest gap was noticed. It may itself have come before that gap.
+    pub noticed_in: Poll,
+    /// For how long the gateway had then not run.
+    pub absence: Duration,
+    /// Its client holds all requests until the next poll.
+    is_waking: bool,
+    /// When the present gap was first noticed.
+    since: Option<Time>,
+    opened_before: Time,
+    suspect_until: Time,
+}
+
+impl Gaps {
+    /// Call it once after each poll. Returns whether it has noticed a gap.
+    #[inline]
+    pub fn review(&mut self, now: Now, core: &mut Core<Tag>) -> bool {
+        self.poll.0 += 1;
+        let Some(lease) = lease(core) else { return false };
+        let (lag, absence) = (core.view_lag(now), core.absence(now).filter(|_| !self.is_waking));
+        self.is_waking = absence.is_some();
+        if lag <= lease && !self.is_waking {
+            (self.touch, self.since) = (Touch::In, None);
+            return false;
+        }
+        // The kernel may have accepted a connection that the driver has yet to.
+        self.opened_before = now.time + lease;
+        self.suspect_until = self.suspect_until.max(now.time + lease + lag.min(MAX_RESEND_DELAY));
+        let is_new = self.is_waking || self.since.is_none();
+        if is_new {
+            (self.noticed_in, self.absence) = (self.poll, absence.unwrap_or_default());
+        }
+        let timeout = lease * LEASES_TO_CONFIRM;
+        self.touch = match *self.since.get_or_insert(now.time) {
+            since if now.time >= since + timeout => Touch::Out,
+            _ if lag > lease + timeout => Touch::Unsure,
+            _ => Touch::In,
+        };
+        is_new
+    }
+
+    /// Call it once the requests of clients that have hung up have been given up.
+    #[inline]
+    pub fn attend(&self, now: Now, core: &mut Core<Tag>) {
+        if let Some(lease) = lease(core).filter(|_| !self.is_waking) {
+            core.attend(now, lease);
+        }
+    }
+
+    #[inline]
+    pub fn needs_poll(&self) -> bool {
+        self.is_waking
+    }
+
+    #[inline]
+    pub fn suspects(&self, opened_at: Time, now: Time) -> bool {
+        now < self.suspect_until && opened_at < self.opened_before
+    }
+}
+
+#[inline]
+fn lease(core: &Core<Tag>) -> Option<Duration> {
+    Some(core.view()?.settings.lease.max(MIN_LEASE))
+}
