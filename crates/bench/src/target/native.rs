@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rand::seq::SliceRandom;
 use tidemark_client::{Call, Mode, Options, Reactor, Switchboard};
 use tidemark_dpr::{Frontier, Now, Rollback, Session, ShardId};
 use tidemark_proto::{Revision, Settings, Trust};
@@ -59,9 +60,14 @@ impl Target for Tidemark {
     }
 
     fn connect<T: Send>(&self) -> Result<NativeLink<T>> {
+        let mut options = self.options.clone();
+        // So many threads stand for as many processes, which do not all take their feed from one worker.
+        if !self.shortest_wait.is_zero() {
+            options.seeds.shuffle(&mut rand::rng());
+        }
         let mut reactor = match &self.multiplexer {
-            Some(multiplexer) => Reactor::sharing(&self.options, multiplexer)?,
-            None => Reactor::new(&self.options)?,
+            Some(multiplexer) => Reactor::sharing(&options, multiplexer)?,
+            None => Reactor::new(&options)?,
         };
         reactor.wait_for_view(CONNECT_TIMEOUT).context(NO_ANSWER)?;
         Ok(NativeLink { now: reactor.now(), reactor, shortest_wait: self.shortest_wait })
