@@ -67,6 +67,8 @@ pub struct ProgressReport {
     pub unreached_hosts: Option<Vec<WorkerId>>,
     /// Sent with `states`: the last report of each gateway that it has lately fed, with its age.
     pub gateways: Vec<(GatewayReport, Duration)>,
+    /// Its own disk has had a block of one of its shards for a while, and has made no progress.
+    pub is_disk_stalled: bool,
     /// Sent with `states`: how long a trial write to its disk has hung or failed, with no other progress.
     pub disk_failing_for: Option<Duration>,
     /// Sent with `states`.

@@ -72,6 +72,7 @@ pub(super) struct Presence {
     /// Whether its grants come too late to be of use, through whoever's fault.
     lacks_lease: bool,
     pub disk_failing_for: Duration,
+    pub is_disk_stalled: bool,
     pub memory: Option<WorkerMemory>,
     /// Its count of the work done on loads, and when that last changed.
     pub work_done: (u64, Time),
@@ -217,6 +218,7 @@ impl Roster {
         (presence.heard, presence.is_stopping) = (now, report.is_stopping);
         presence.note_link(now, report.is_link_slow);
         (presence.is_rerouting, presence.lacks_lease) = (report.is_rerouting, report.lacks_lease);
+        presence.is_disk_stalled = report.is_disk_stalled;
         presence.memory = report.memory.or(presence.memory);
         presence.disk_failing_for = report.disk_failing_for.unwrap_or(presence.disk_failing_for);
         presence.has_waiters = report.awaited.next().next() >= report.highest;

@@ -310,6 +310,18 @@ impl Writer {
         self.copy(node).map(Follower::worked_at).unwrap_or_default()
     }
 
+    /// For how long the copy on `node` has had jobs, and has neither answered one nor made progress.
+    pub fn silent_for(&self, node: NodeId) -> Duration {
+        self.copy(node).map_or(Duration::ZERO, |copy| copy.silent_for(self.now))
+    }
+
+    /// Whether commits can go on without any refill: enough copies have what is committed, and have
+    /// answered `within` this long.
+    pub fn can_spare_refills(&self, within: Duration) -> bool {
+        let holds = |it: &Follower| it.stream().is_some_and(|it| it.holds(self.committed()));
+        self.are_enough(|it| holds(it) && !it.is_unwritable() && it.silent_for(self.now) <= within)
+    }
+
     /// Whether `node` is known to be able to recover exactly `position`.
     pub fn holds(&self, node: NodeId, position: Position) -> bool {
         self.copy(node).and_then(Follower::stream).is_some_and(|stream| stream.holds(position))

@@ -62,6 +62,7 @@ mod repairs;
 mod saved_reports;
 mod scripts;
 mod sick_machines;
+mod stalled_disks;
 mod stops;
 mod token_ages;
 mod two_hops;

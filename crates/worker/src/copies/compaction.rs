@@ -26,6 +26,7 @@ use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_log::{Recipient, SnapshotPhase};
 
 use super::pace::{BLOCKED_RETRY, Pace};
+use super::refill_pace::RefillPace;
 use super::snapshot::{Conditions, Snapshot, URGENT_BYTES_PER_S};
 use super::space::{Space, nodes_of, snapshot_bytes};
 use crate::Tuning;
@@ -63,6 +64,7 @@ pub(crate) struct Compactor {
     may_yield: bool,
     /// Whether a disk was short of space then.
     is_short: bool,
+    refill_pace: RefillPace,
 }
 
 impl Compactor {
@@ -174,7 +176,13 @@ impl Compactor {
     pub fn step(&mut self, cx: &mut Context, now: Time, is_log_waiting: bool) {
         // A window of fixed size would get ever less of a disk as the logs' queue for it grew.
         let queued = cx.shards.iter().filter(|_| !self.may_yield).map(Shard::unpersisted_bytes);
+        if self.refilling().next().is_none() {
+            self.refill_pace = RefillPace::default();
+        }
+        let oldest = cx.shards.iter().filter_map(|it| it.versions.oldest_uncommitted()).min();
+        let (waited, checkpoint) = (now - oldest.unwrap_or(now), cx.config.tuning.checkpoint);
         let conditions = Conditions {
+            spare_refill_bytes_per_s: self.refill_pace.review(now, waited, checkpoint),
             logged_bytes: logged_bytes(cx),
             window_bytes: queued.sum(),
             is_disk_short: self.is_short,

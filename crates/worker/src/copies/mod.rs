@@ -8,12 +8,15 @@ mod host;
 mod inquiry;
 mod outflow;
 mod pace;
+mod refill_pace;
 mod replication;
 mod retention;
 mod scrubbing;
 mod snapshot;
 mod space;
 mod unreached;
+
+use std::time::Duration;
 
 pub(super) use self::compaction::Compactor;
 pub(super) use self::host::ReplicaHost;
@@ -22,3 +25,6 @@ pub(super) use self::retention::trim_retained;
 pub(super) use self::scrubbing::Scrubber;
 pub(super) use self::space::{Allowance, Removals, Space};
 pub(super) use self::unreached::UnreachedHosts;
+
+/// A disk that has had work for this long, and has done none of it, is not waited for.
+pub(super) const DISK_STALLED_AFTER: Duration = Duration::from_millis(150);

@@ -7,13 +7,14 @@ use tidemark_dpr::{Epoch, Position, ReceiptsCursor, ShardId, Time, Version};
 use tidemark_log::{Recipient, RunningHash, SnapshotPhase};
 use tidemark_store::SnapshotCursor;
 
+use super::DISK_STALLED_AFTER;
 use super::pace::{BLOCKED_RETRY, Pace};
 use crate::Tuning;
 use crate::context::{Context, Timer};
 use crate::payload::{pack, pack_receipts};
 use crate::shard::Shard;
 
-/// The pace while a copy is missing, or writes wait for space.
+/// The pace while commits wait for a copy, or writes for space.
 pub(super) const URGENT_BYTES_PER_S: u64 = 512 << 20;
 /// How long a shard's commits may stop before its snapshot gives its room back. That leaves a copy
 /// time to try its block again before it is evicted.
@@ -58,6 +59,8 @@ pub(super) struct Conditions {
     pub window_bytes: u64,
     pub is_disk_short: bool,
     pub should_yield: bool,
+    /// The pace of a refill for which no commit waits.
+    pub spare_refill_bytes_per_s: u64,
 }
 
 impl Snapshot {
@@ -90,7 +93,7 @@ impl Snapshot {
 
     /// Takes the steps that are due, unless it should give way to a log that is waiting.
     pub fn advance(&mut self, cx: &mut Context, now: Time, conditions: Conditions) {
-        let Conditions { logged_bytes, window_bytes, is_disk_short, should_yield } = conditions;
+        let Conditions { logged_bytes, window_bytes, is_disk_short, should_yield, .. } = conditions;
         let (tuning, to) = (&cx.config.tuning, self.to);
         let shard = cx.shards.get_mut(self.shard).expect("it is under way");
         let is_dispensable = is_disk_short && shard.writer.is_only_compacting(to);
@@ -100,7 +103,13 @@ impl Snapshot {
             shard.files.stopped_at = Some(shard.writer.committed());
             return cx.timers.set_by(Timer::Tend, now);
         }
-        let is_urgent = self.pace.bytes_per_s == URGENT_BYTES_PER_S;
+        if self.is_refill {
+            let is_spare =
+                shard.is_in_service() && shard.writer.can_spare_refills(DISK_STALLED_AFTER);
+            self.pace.bytes_per_s =
+                if is_spare { conditions.spare_refill_bytes_per_s } else { URGENT_BYTES_PER_S };
+        }
+        let is_urgent = self.is_refill || self.pace.bytes_per_s == URGENT_BYTES_PER_S;
         let max_window_bytes = match is_urgent {
             true if self.is_refill => MAX_REFILL_WINDOWS * tuning.log.snapshot_window_bytes,
             true => 0,

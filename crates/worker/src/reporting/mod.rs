@@ -22,9 +22,9 @@ pub(super) use self::detour::{is_leader_at_work, send_last_reports};
 pub use self::saved::ReportFile;
 use super::backlog::Backlog;
 use super::context::Context;
-use super::copies::{Compactor, UnreachedHosts};
+use super::copies::{Compactor, DISK_STALLED_AFTER, UnreachedHosts};
 use super::ownership::Ownership;
-use super::shard::Duty;
+use super::shard::{Duty, Shard};
 use super::subscribers::Subscribers;
 use crate::load_meter::TurnMeter;
 use crate::memory::{Fullness, Usage};
@@ -50,6 +50,7 @@ pub(super) struct Reporter {
     pub saved: ReportFile,
     /// A coordinator has asked for its reports, since another worker is stopping with no leader.
     is_asked: bool,
+    was_disk_stalled: bool,
     /// What the worker's shards and the clients that it feeds have lost, by the world-line that ended.
     lost: BTreeMap<WorldLine, LostCounts>,
 }
@@ -160,7 +161,9 @@ impl Reporter {
         let Some(view) = &cx.view else { return };
         let logged_bytes = || cx.shards.iter().map(|shard| shard.counts.logged_bytes).sum();
         self.load.follow(now.time, cx.highest, || (sources.requests, logged_bytes()));
-        let is_urgent = std::mem::take(&mut self.demand.is_news);
+        let is_disk_stalled = is_disk_stalled(cx, now.time);
+        let is_urgent = std::mem::take(&mut self.demand.is_news)
+            | (std::mem::replace(&mut self.was_disk_stalled, is_disk_stalled) != is_disk_stalled);
         let progress = Progress { highest: cx.highest, is_all_reported, is_urgent };
         if let Some((message, needs_states)) = cx.uplink.poll_progress_report(now, view, progress) {
             let mut message = ProgressReport {
@@ -168,6 +171,7 @@ impl Reporter {
                 is_stopping: cx.is_stopping && sources.ownership.only_in_memory(cx).is_none(),
                 awaited: self.demand.awaited,
                 load_per_s: self.load.per_s,
+                is_disk_stalled,
                 is_copy_behind: is_all_reported
                     && cx.shards.iter().any(|shard| shard.writer.is_copy_behind()),
                 ..message
@@ -224,6 +228,12 @@ impl Reporter {
             state.stalled_for = waited.saturating_sub(allowance);
         }
     }
+}
+
+/// A pause of this worker is not held against its disk.
+fn is_disk_stalled(cx: &Context, now: Time) -> bool {
+    let is_silent = |it: &Shard| it.writer.silent_for(cx.config.worker.node) > DISK_STALLED_AFTER;
+    now - cx.uplink.resumed_at() > DISK_STALLED_AFTER && cx.shards.iter().any(is_silent)
 }
 
 /// A number that changes while this worker brings shards closer to service: it reads their

@@ -19,7 +19,7 @@ use super::moves::Moves;
 use super::spread::Misfit;
 use crate::leader::context::Context;
 
-const MAX_COPIES: usize = 8;
+pub(super) const MAX_COPIES: usize = 8;
 
 #[derive(Default)]
 pub(super) struct CopyPlacer {

@@ -7,7 +7,7 @@
 //! Shards that serve are sent to other nodes by `moves`, and to other workers of their node by
 //! `balance`. `copies` places their logs, away from the disks that `ailing` has condemned,
 //! and `spread` keeps them in different zones and evenly shared.
-//! `room` relieves workers that are nearly full.
+//! `room` relieves workers that are nearly full, and `stand_ins` shards whose disks have stalled.
 //! `reach` finds the nodes that gateways cannot reach, and `problems` says what is wrong with a shard.
 
 mod ailing;
@@ -20,6 +20,7 @@ pub(super) mod problems;
 mod reach;
 mod room;
 mod spread;
+mod stand_ins;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,6 +39,7 @@ use self::problems::Problems;
 use self::reach::Complaints;
 use self::room::Room;
 use self::spread::Spread;
+use self::stand_ins::StandIns;
 use super::context::Context;
 use super::stops::is_in_service;
 
@@ -86,6 +88,7 @@ pub(super) struct Placer {
     pub balance: Balance,
     copies: CopyPlacer,
     spread: Spread,
+    stand_ins: StandIns,
     room: Room,
 }
 
@@ -137,6 +140,7 @@ impl Placer {
             }
             self.copies.review(cx, &self.ailments, &self.moves, now, shard, &mut census);
         }
+        self.stand_ins.review(cx, now, &mut census);
         self.spread.review(cx, &self.ailments, &self.moves, now, &mut census);
     }
 
