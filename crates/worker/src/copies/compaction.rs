@@ -176,17 +176,12 @@ impl Compactor {
     pub fn step(&mut self, cx: &mut Context, now: Time, is_log_waiting: bool) {
         // A window of fixed size would get ever less of a disk as the logs' queue for it grew.
         let queued = cx.shards.iter().filter(|_| !self.may_yield).map(Shard::unpersisted_bytes);
-        if self.refilling().next().is_none() {
-            self.refill_pace = RefillPace::default();
-        }
-        let oldest = cx.shards.iter().filter_map(|it| it.versions.oldest_uncommitted()).min();
-        let (waited, checkpoint) = (now - oldest.unwrap_or(now), cx.config.tuning.checkpoint);
         let conditions = Conditions {
-            spare_refill_bytes_per_s: self.refill_pace.review(now, waited, checkpoint),
             logged_bytes: logged_bytes(cx),
             window_bytes: queued.sum(),
             is_disk_short: self.is_short,
             should_yield: self.may_yield && is_log_waiting,
+            spare_refill_bytes_per_s: self.share_of_refill_pace(cx, now),
         };
         let mut detached = Vec::new();
         for snapshot in &mut self.snapshots {
@@ -197,6 +192,13 @@ impl Compactor {
         }
         self.snapshots.append(&mut detached);
         self.schedule(cx);
+    }
+
+    fn share_of_refill_pace(&mut self, cx: &Context, now: Time) -> u64 {
+        let refills @ 1.. = self.refilling().count() as u64 else { return 0 };
+        let oldest = cx.shards.iter().filter_map(|it| it.versions.oldest_uncommitted()).min();
+        let waited = now - oldest.unwrap_or(now);
+        self.refill_pace.review(now, waited, cx.config.tuning.checkpoint) / refills
     }
 
     /// Forgets the snapshots that are over, and sets the timer for the rest.

@@ -11,28 +11,29 @@ use tidemark_dpr::Time;
 use super::snapshot::URGENT_BYTES_PER_S;
 
 /// A refill also reads a share of what is logged, so it ends however slow this is.
-const MIN_BYTES_PER_S: f64 = (16 << 20) as f64;
-const FIRST_BYTES_PER_S: f64 = (64 << 20) as f64;
+const MIN_BYTES_PER_S: f64 = (8 << 20) as f64;
+const FIRST_BYTES_PER_S: f64 = (16 << 20) as f64;
 const HALVED_EVERY: Duration = Duration::from_millis(10);
 const DOUBLED_EVERY: Duration = Duration::from_millis(100);
 /// Commits are late once an operation has waited this much longer than a version lasts.
 const SLACK: Duration = Duration::from_millis(30);
+/// After such a pause, the last pace says little of what is spare.
+const FORGOTTEN_AFTER: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
 pub(super) struct RefillPace {
     bytes_per_s: f64,
     reviewed_at: Option<Time>,
 }
 
-impl Default for RefillPace {
-    fn default() -> Self {
-        RefillPace { bytes_per_s: FIRST_BYTES_PER_S, reviewed_at: None }
-    }
-}
-
 impl RefillPace {
-    /// `waited` is the age of the worker's oldest uncommitted operation.
+    /// The pace of all refills together. `waited` is the age of the worker's oldest uncommitted operation.
     pub fn review(&mut self, now: Time, waited: Duration, checkpoint: Duration) -> u64 {
-        let elapsed = now - self.reviewed_at.replace(now).unwrap_or(now);
+        let last = self.reviewed_at.replace(now).filter(|&at| now - at < FORGOTTEN_AFTER);
+        if last.is_none() {
+            self.bytes_per_s = FIRST_BYTES_PER_S;
+        }
+        let elapsed = now - last.unwrap_or(now);
         let doublings = match waited > checkpoint + SLACK {
             true => -elapsed.div_duration_f64(HALVED_EVERY),
             false => elapsed.div_duration_f64(DOUBLED_EVERY),
