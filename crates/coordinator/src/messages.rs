@@ -141,8 +141,8 @@ impl Coordinator {
                 leader.handle_new_streams(streams);
             }
             (NodeToCoordinator::Offers(offers), Role::Leader(leader)) => {
-                if let Some(Some(join)) = self.visitors.get(&link) {
-                    leader.handle_offers(now, join.worker, offers);
+                if let Some(Some(_)) = self.visitors.get(&link) {
+                    leader.handle_offers(now, offers);
                 }
             }
             (NodeToCoordinator::GetView, Role::Leader(leader)) => {

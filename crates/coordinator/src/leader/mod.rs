@@ -337,7 +337,7 @@ impl Leader {
             self.stops.resignation.iter_mut().for_each(|it| it.note_flushed(worker));
             self.rollbacks.note_flushed(cx, worker);
         }
-        self.commits.handle_progress_report(cx, now, link, worker, report);
+        self.commits.handle_progress_report(cx, now, link, report);
     }
 
     pub fn handle_detour(&mut self, now: Time, detour: Detour) {
@@ -348,9 +348,9 @@ impl Leader {
         self.mirrors.handle_new_streams(&mut self.cx, streams);
     }
 
-    pub fn handle_offers(&mut self, now: Time, mirror: WorkerId, offers: Vec<KeptOffer>) {
+    pub fn handle_offers(&mut self, now: Time, offers: Vec<KeptOffer>) {
         let highest = self.mirrors.handle_offers(&mut self.cx, now, offers);
-        self.commits.handle_reports(&mut self.cx, now, mirror, highest, Vec::new());
+        self.commits.handle_reports(&mut self.cx, now, highest, Vec::new());
     }
 
     pub fn handle_last_reports(&mut self, now: Time, last: &LastReports) {
@@ -534,7 +534,6 @@ impl Leader {
     }
 
     pub fn handle_swapped(&mut self, now: Time, links: &mut Links) {
-        self.commits.note_swap(now, now - self.publisher.wrote_at);
         let health_askers = self.publisher.handle_swapped(&mut self.cx, now, links);
         self.release_witnessed(now, links);
         self.reporter(now).tell_health(now, health_askers, links);

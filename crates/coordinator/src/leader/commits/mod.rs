@@ -10,7 +10,7 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Time, Version};
 use tidemark_proto::{
     CoordinatorToNode, Detour, LastReports, Link, Links, Placement, ProgressReport, Revision,
-    ShardReport, WorkerId,
+    ShardReport,
 };
 
 use self::delays::Delays;
@@ -54,6 +54,7 @@ impl Commits {
             );
         }
         self.review_demand(cx, now, is_steady, links);
+        self.delays.review(cx, now);
     }
 
     pub fn count_connections(&mut self, cx: &Context, links: &Links) {
@@ -80,10 +81,6 @@ impl Commits {
         }
     }
 
-    pub fn note_swap(&mut self, now: Time, took: Duration) {
-        self.delays.note_swap(now, took);
-    }
-
     pub fn handle_rollback(&mut self) {
         self.demand = Demand::default();
     }
@@ -94,10 +91,9 @@ impl Commits {
         cx: &mut Context,
         now: Time,
         link: Link,
-        worker: WorkerId,
         report: ProgressReport,
     ) {
-        self.handle_reports(cx, now, worker, report.highest, report.reports);
+        self.handle_reports(cx, now, report.highest, report.reports);
         if self.demand.is_ended_by(report.highest, report.awaited) {
             self.demand.end_version(now);
             cx.timers.set(Timer::Stragglers, now);
@@ -116,16 +112,9 @@ impl Commits {
         &mut self,
         cx: &mut Context,
         now: Time,
-        from: WorkerId,
         highest: Version,
         reports: Vec<ShardReport>,
     ) {
-        let is_news = |it: &&ShardReport| {
-            it.shard.index() < cx.heard.len() && it.report.through > cx.finder.persisted(it.shard)
-        };
-        if let Some(oldest) = reports.iter().filter(is_news).map(|it| it.report.through).min() {
-            self.delays.note_report(now, from, (cx.view.frontier.worldline, oldest));
-        }
         reports.into_iter().for_each(|report| handle_report(cx, now, report));
         if highest > cx.highest {
             cx.highest = highest;
@@ -140,7 +129,7 @@ impl Commits {
         if cx.view.layout.member(worker).is_some_and(|it| it.incarnation == incarnation) {
             cx.roster.workers.entry(worker).or_default().detoured = Some(now);
             if worldline == cx.view.frontier.worldline {
-                self.handle_reports(cx, now, worker, highest, reports);
+                self.handle_reports(cx, now, highest, reports);
             }
         }
     }
@@ -157,7 +146,7 @@ impl Commits {
         {
             return;
         }
-        self.handle_reports(cx, now, detour.worker, detour.highest, detour.reports.clone());
+        self.handle_reports(cx, now, detour.highest, detour.reports.clone());
         for &(shard, epoch, last) in ends {
             let is_current = |at: &Placement| at.epoch == epoch && is_in_service(at);
             if cx.view.layout.shards.get(shard.index()).is_some_and(is_current)
