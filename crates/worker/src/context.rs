@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{ClientId, ClusterId, ShardId, Time, Timers, Version};
+use tidemark_dpr::{ClientId, ClusterId, Now, ShardId, Time, Timers, Version};
 use tidemark_membership::Uplink;
 use tidemark_proto::{Ack, Job, Link, Links, RestoreId, Trust, View};
 use tidemark_store::Audience;
@@ -73,6 +73,8 @@ pub(super) struct Context {
     pub highest: Version,
     /// Whether the worker is releasing its shards in order to exit.
     pub is_stopping: bool,
+    /// Its mirror is late, and it has not heard from any other machine since.
+    pub may_be_cut_off: bool,
     pub links: Links,
     /// By link index. A later link may reuse an index, so each entry names its own.
     visitors: Vec<Option<(Link, Visitor)>>,
@@ -117,6 +119,7 @@ impl Context {
             shards: Shards::default(),
             highest: Version::default(),
             is_stopping: false,
+            may_be_cut_off: false,
             links: Links::default(),
             visitors: Vec::new(),
             holds: Holds::default(),
@@ -147,6 +150,12 @@ impl Context {
     #[inline]
     pub fn is_open_for_work(&self) -> bool {
         !self.is_stopping && (!self.uplink.is_flushing() || planted("work through a flush"))
+    }
+
+    /// Whether clients' requests may run.
+    #[inline]
+    pub fn may_answer(&self, now: Now) -> bool {
+        self.is_open_for_work() && self.uplink.has_lease(now) && !self.may_be_cut_off
     }
 
     #[inline]

@@ -133,7 +133,7 @@ impl Requests {
             return;
         }
         batch.prefetch(&cx.shards);
-        let is_open = cx.is_open_for_work() && cx.uplink.has_lease(now);
+        let is_open = cx.may_answer(now);
         self.count += batch.len() as u64;
         batch.drain(
             #[inline(always)]

@@ -56,21 +56,25 @@ fn busy_cluster_with(seed: u64, has_mirrors: bool, adjust: impl FnOnce(&mut Shap
 
 /// The most requests that one rollback took from any session.
 fn most_requests_lost(world: &World) -> usize {
-    let mut most = 0;
+    losses(world).iter().map(|lost| lost.chunk_by(Time::eq).count()).max().unwrap_or(0)
+}
+
+/// For each time that a session was told of a rollback, when the operations that it lost were sent.
+fn losses(world: &World) -> Vec<Vec<Time>> {
+    let mut losses = Vec::new();
     for session in &world.env.history.sessions {
         let mut answered: Vec<Time> = Vec::new();
         for Event { sent, ask, outcome, .. } in &session.events {
             match (ask, outcome) {
                 (Ask::Do(_) | Ask::Retry(_), Outcome::Value(_)) => answered.push(*sent),
                 (_, Outcome::Rollback(loss)) => {
-                    let lost = answered.split_off(answered.len().min(loss.kept as usize));
-                    most = most.max(lost.chunk_by(Time::eq).count());
+                    losses.push(answered.split_off(answered.len().min(loss.kept as usize)));
                 }
                 _ => {}
             }
         }
     }
-    most
+    losses
 }
 
 fn lose_a_machine(seed: u64, has_mirrors: bool, lose: fn(&mut World)) -> usize {

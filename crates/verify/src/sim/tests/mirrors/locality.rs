@@ -63,6 +63,23 @@ fn a_machine_that_is_lost_while_a_copy_lacks_a_large_write_costs_only_its_own_wo
 }
 
 #[test]
+fn a_machine_that_only_its_clients_can_reach_stops_answering_them_at_once() {
+    guards_against("answer while cut off", |seed| {
+        let world = &mut busy_cluster(seed, true);
+        let last_answer = world.env.now + Duration::from_millis(50);
+        cut_off(world);
+        play(world, 100);
+        add_players(world);
+        time_to_rollback(world);
+        world.env.network.cuts.clear();
+        world.env.history.faults[0].ended = world.env.now;
+        finish(world)?;
+        let late = losses(world).concat().into_iter().filter(|&sent| sent > last_answer).count();
+        if late == 0 { Ok(()) } else { Err(format!("it answered and lost {late} operations")) }
+    });
+}
+
+#[test]
 fn a_survivor_that_is_in_a_long_turn_is_waited_for() {
     guards_in_some_seed("give up on a survivor's flush", |seed| {
         let world = &mut busy_cluster(seed, true);
