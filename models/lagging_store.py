@@ -8,10 +8,14 @@ The rules that it checks:
 3. A commit is announced once a majority have it, and the store has it or its note.
 4. A claim hears every witness, or a majority that have not restarted. It takes the newest record of theirs and the
    store's, and waits if that is older than the note.
+5. A leader may *leave* the store at any moment, and then announces what a majority have. It goes back with a swap that gives
+   the store the newest record.
+6. A claim may leave the store unread, if it hears a majority that have not restarted.
 
 The leader may die at any point. Then nothing more goes wrong, or the store is lost, or one disk goes back to a snapshot, or
 both, or every disk does. No claim may lack an announced commit, and one that hears everybody must pass unless every
-disk went back. Terms, and which disks count, are left to named_disks.py.
+disk went back. The one exception is a limit in the contract: every disk goes back, while the leader had left the store.
+A claim by rule 6 has no exception, however many disks go back. Terms, and which disks count, are left to named_disks.py.
 """
 
 import sys
@@ -26,6 +30,8 @@ FLAWS = {
     "the note goes with the next commit": "an announced commit is missing",
     "a claim ignores the note": "an announced commit is missing",
     "the note goes out beside the witnesses' record": "a claim waits for ever",
+    "the leader goes back to a store that is behind": "an announced commit is missing",
+    "a claim without the store hears one witness that has not restarted": "a claim without the store lacks a commit",
 }
 
 
@@ -36,10 +42,11 @@ class State(NamedTuple):
     snapshot: tuple[int, ...]
     stored: int
     note: int
+    has_left: bool = False
 
 
 def steps(state: State, flaw: str) -> Iterator[State]:
-    newest, announced, disks, _, stored, note = state
+    newest, announced, disks, _, stored, note, has_left = state
     is_witnessed = 2 * disks.count(newest) > len(disks)
     if announced == newest < COMMITS:
         yield state._replace(newest=newest + 1, note=announced if flaw == "the note goes with the next commit" else note)
@@ -47,10 +54,12 @@ def steps(state: State, flaw: str) -> Iterator[State]:
         yield state._replace(disks=(*disks[:at], newest, *disks[at + 1 :]))
     yield state._replace(snapshot=disks)
     yield state._replace(stored=newest, note=0)
+    yield state._replace(stored=newest, note=0, has_left=False)
+    yield state._replace(has_left=flaw != "the leader goes back to a store that is behind" or not has_left)
     if is_witnessed or flaw == "the note goes out beside the witnesses' record":
         yield state._replace(note=newest)
     may_skip = flaw in ("the store only gets a record now and then", "the note goes with the next commit")
-    if is_witnessed and (newest in (stored, note) or may_skip):
+    if is_witnessed and (newest in (stored, note) or has_left or may_skip):
         yield state._replace(announced=newest)
 
 
@@ -58,7 +67,11 @@ def judge(state: State, flaw: str) -> str:
     """What may go wrong if the leader dies now."""
     nodes = range(len(state.disks))
     majority = len(nodes) // 2 + 1
-    for old in [(), *combinations(nodes, 1), tuple(nodes)]:
+    fewest_sound = 1 if flaw == "a claim without the store hears one witness that has not restarted" else majority
+    for kept in (it for count in range(fewest_sound, len(nodes) + 1) for it in combinations(nodes, count)):
+        if max(state.disks[at] if at in kept else state.snapshot[at] for at in nodes) < state.announced:
+            return "a claim without the store lacks a commit"
+    for old in [(), *combinations(nodes, 1)] + [tuple(nodes)] * (not state.has_left):
         disks = [state.snapshot[at] if at in old else state.disks[at] for at in nodes]
         sound = [at for at in nodes if at not in old]
         for stored, note in [(state.stored, state.note)] + [(0, 0)] * bool(sound):
