@@ -330,6 +330,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 800 | [Two stalled disks](800-two-stalled-disks.md) |
 | 801 | [Refills that give way to commits](801-refills-that-give-way.md) |
 | 802 | [What makes commits late on many machines](802-late-commits-on-many-machines.md) |
+| 850 | [A new leader within the lease](850-a-leader-within-the-lease.md) |
+| 851 | [A late store is left at once](851-a-late-store-is-left-at-once.md) |
+| 852 | [What a short lease shortens](852-what-a-short-lease-shortens.md) |
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # D179. An etcd that is slow only at times stops commits for half of the time
 
-**Open.** Two fixes have narrowed it, and it still shows by chance. An independent check of the fixes found it on b2099de7. It is a sibling of D146.
+**Fixed** by [851](851-a-late-store-is-left-at-once.md), after two fixes had narrowed it. An independent check of the fixes found it on b2099de7. It is a sibling of D146.
 
 **How it showed.** Three machines with two copies. 60% of etcd's answers took 2.5 s, and none failed. Writes were confirmed in 14 to 18 seconds of 35, and the lead was claimed every 7 to 20 s. No data was lost.
 
@@ -17,9 +17,12 @@ It must then be quick for 3 s. That doubles with each relapse, up to 24 s. Write
 A request that timed out did not count against the probation, which so ran out during those five seconds. One quick read and one quick write then took the leader back.
 Such a request now starts the probation again. Its sibling is [D188](bug-D188-etcd-that-keeps-hanging-is-never-left.md).
 
-**What is left.** On b3ec717f, with the machine steady, writes were confirmed in 26 of 35 seconds, where the case asks for 28. Its two runs before had 35. Which answers are slow is drawn afresh in each run.
+**What those left.** On b3ec717f, with the machine steady, writes were confirmed in 26 of 35 seconds, where the case asks for 28. Its two runs before had 35. Which answers are slow is drawn afresh in each run.
 A standby took the lead without the store, which it called not working. Eight seconds later it went back to the store, and nobody led for eight more. Only then was the store called too slow.
 By reading, a standby that has seen only timeouts starts no probation, since those count only when they end. That has not been tested.
+
+**The last fix.** Both halves of that are gone. A leader leaves the store at the first late write, so no standby has cause to claim. It goes back without giving up the lead, so a mistake about the store costs 300 ms.
+The case then had 35 seconds of 35, with the lead claimed once, at the founding.
 
 **Tests.** The case in `tests/bugs/cases`, `it_does_the_same_if_the_store_is_slow_only_at_times`, and those in `store_timing.rs`.
 One of those had required that a quick write among six of a second each clears the store, which was the bug. It now requires that one slow write in ten seconds does not condemn it.

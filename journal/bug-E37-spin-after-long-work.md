@@ -18,4 +18,7 @@ The sound worker's turn was all in the kernel and had no fault, so `/proc` showe
 **Argued only.** Each write to a socket could be announced as work. But what it costs depends on the host, and other sound work looks the same: one page fault that compacts memory, or the allocator giving gigabytes back.
 For a spin just after long work, that work could report its progress as it goes. A table that grows and a large allocation have no place to report from, so the turn would need an allowance in proportion to a rough guess. Neither was built.
 
+**Looked at again** with [852](852-what-a-short-lease-shortens.md), and left. The failed attempt shows that nothing which the supervisor can read tells this spin from a sound worker's long turn in the kernel, so any shorter limit takes slowness for death.
+With mirrors, the other shards commit meanwhile.
+
 **Test.** `a_loop_that_spins_in_the_kernel_is_stuck_as_soon_as_one_that_is_paused` in `crates/server/src/watchdog.rs` is expected to fail.

@@ -12,7 +12,7 @@ const MAX_WAIT: Duration = Duration::from_secs(240);
 pub(super) enum Cause {
     CutOff,
     Slowed,
-    /// A standby hears more nodes.
+    /// A standby hears more nodes, or has the store that it lacks.
     Outdone,
     /// Its node is drained, and no longer in the config of the one that is left.
     Drained,
@@ -25,7 +25,7 @@ impl Cause {
         match self {
             Cause::CutOff | Cause::Slowed => "it hears from too few nodes",
             Cause::Drained => "its node has left the cluster",
-            Cause::Outdone => "a standby hears from more nodes",
+            Cause::Outdone => "a standby hears from more nodes, or can reach the store",
             Cause::Sick => "its machine is slow or keeps pausing, or loses packets",
         }
     }

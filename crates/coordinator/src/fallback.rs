@@ -1,18 +1,19 @@
-//! Leading with the witnesses alone, when a shared store has stopped working.
+//! Leading with the witnesses alone, while a shared store is late or has stopped working.
 //!
-//! A member of etcd that votes with an old disk can leave all of etcd hung, or split in two. But the
-//! witnesses' rules trust no store, and only need one to show the standbys that a leader lives. So:
+//! An election of etcd's takes seconds, and a member that votes with an old disk can leave all of it hung, or split in
+//! two. But the witnesses' rules trust no store. To them, one in a coordinator's own memory is only an old one. So:
 //!
-//! - A leader tells the other coordinators whenever a swap succeeds, and they do not claim meanwhile.
-//! - If most coordinators or nodes have [known no leader](crate::leaderless) for a while, one whose store fails takes a store in its
-//!   own memory. To the witnesses' rules that is only an old or empty store.
+//! - A leader whose swap is [late](crate::timing), or fails, makes it in memory instead, and leads on.
+//! - So does a standby that suspects the leader. It needs most witnesses to have run since they accepted a record, and
+//!   then no disk that has gone back can matter.
+//! - If most coordinators or nodes have [known no leader](crate::leaderless) for a while, one whose store fails takes
+//!   the store in memory too, with the usual witnesses.
 //! - But if every witness has restarted, all their disks may be from one snapshot, and only the real
 //!   store could show that. So it then waits until that can be read, or an operator accepts the risk.
 //! - The nodes keep a note of any [dispute](crate::disputes), so doing without the store ends none.
-//! - A leader whose store is [too slow](crate::store_timing) copies that into its memory, and leads on.
-//! - While it leads so, it keeps trying to write its record to the real store. Once that stays quick, it steps
-//!   down, and the next claim is an ordinary one. So it does, with nothing written, if that store
-//!   [shows commits](crate::disputes) that its record lacks.
+//! - While it leads so, it keeps trying to write its record to the real store, and goes back once that is
+//!   [quick](crate::store_timing). It steps down, with nothing written, if that store has a successor's record or
+//!   [shows commits](crate::disputes) that its own lacks. `models/lagging_store.py` searches these rules.
 //! - Workers that are stopping are asked to stay until it leads, so that all they answered commits.
 //!
 //! With one copy, an operator may let one witness go on alone, and then only the store shows that its
@@ -25,6 +26,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_proto::{Revision, Term};
 
 use super::record::Record;
+use super::store::log_store_written_again;
 use super::witnesses::ENOUGH_WITNESSES;
 use super::{Contents, CoordinatorConfig, CoordinatorStore, StoreReply, StoreRequest};
 
@@ -40,8 +42,20 @@ const SIGN_LASTS: Duration = Duration::from_secs(1);
 const STOP_LASTS: Duration = Duration::from_secs(3);
 /// Stopping workers are kept for this many timeouts at most, which allows for a claim that expires.
 const TIMEOUTS_FOR_A_STOP: u32 = 3;
-const HEARTBEAT_EVERY: Duration = Duration::from_millis(90);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// A store that is only late is no problem for an operator until it has been left for this long.
+const NOTABLE_ABSENCE: Duration = Duration::from_secs(1);
+/// How often a standby reads all of the store, so that one in memory would name the present witnesses.
+const REFRESH_EVERY: Duration = Duration::from_secs(2);
+
+/// What a leader with the store in memory must do about the real store's reply.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Next {
+    LeadOn,
+    /// Its record is being written to the real store at this revision, so it goes on from there.
+    SkipTo(Revision),
+    StepDown,
+}
 
 #[derive(Default)]
 pub(super) struct Fallback {
@@ -56,26 +70,30 @@ pub(super) struct Fallback {
     led_at: Time,
     /// The highest revision that the real store has shown, and when it first did.
     highest: (Revision, Time),
-    /// What the real store last gave.
+    /// What the real store last gave, with the swaps that it has made since.
     contents: Contents,
+    refresh_at: Time,
+    /// The request that the real store has, and whether it was widened from one for the revision.
+    request: Option<(StoreRequest, bool)>,
     /// When and why the real store last failed, and whether at a write, unless it has worked since.
     failure: Option<(Time, String, bool)>,
-    /// Whether the real store's latest request was a swap.
-    is_writing: bool,
     /// Whether the real store gave `contents` when it was last read.
     is_readable: bool,
     /// When an operator last said to go on though it is not.
     accepted_at: Option<Time>,
     /// The store in memory, while it is in use.
     memory: Option<Contents>,
-    /// When that was last taken or given up, or its claim last waited for the real store.
+    /// When that was taken, if the real store was only late.
+    late_since: Option<Time>,
+    /// Whether the leader's next swap takes it back to the real store.
+    may_return: bool,
+    /// When the one in memory was otherwise last taken or given up, or its claim last waited for the real store.
     switched_at: Time,
     /// The leader's next request to the real store, if that is the swap.
     probe: Option<StoreRequest>,
     /// Whether the real store's latest request was the leader's own attempt to go back to it.
     is_probing: bool,
     probe_at: Time,
-    heartbeat_at: Time,
     review_at: Time,
 }
 
@@ -100,15 +118,44 @@ impl Fallback {
         self.memory.is_some()
     }
 
-    /// Whether a leader may take the store in memory, with no claim.
-    pub fn is_open_to_leader(&self) -> bool {
-        self.timeout.is_some() && !self.is_only_for_stops && !self.is_active()
+    /// Whether it may be used at any time, and not only for a stop.
+    pub fn is_open(&self) -> bool {
+        self.timeout.is_some() && !self.is_only_for_stops
+    }
+
+    /// A standby that has yet to read a record has none to take into memory.
+    pub fn may_leave_late_store(&self) -> bool {
+        self.is_open() && !self.is_active() && self.contents.revision != Revision::default()
+    }
+
+    /// For how long it has been in use, if the real store was only late.
+    pub fn late_for(&self, now: Time) -> Option<Duration> {
+        self.late_since.map(|since| now - since)
+    }
+
+    /// Whether the real store may be about to catch up.
+    pub fn may_soon_end(&self, now: Time) -> bool {
+        self.late_for(now).is_some_and(|it| it < NOTABLE_ABSENCE)
     }
 
     /// What is wrong with the real store, while the one in memory is in use.
-    pub fn problem(&self) -> Option<String> {
-        let (_, reason, _) = self.failure.as_ref().filter(|_| self.is_active())?;
+    pub fn problem(&self, now: Time) -> Option<String> {
+        if !self.is_active() || self.may_soon_end(now) {
+            return None;
+        }
+        let reason = match &self.failure {
+            Some((_, reason, _)) => reason.clone(),
+            None => format!("it has not answered for {} s", self.late_for(now)?.as_secs()),
+        };
         Some(format!("the coordinator's store is not working: {reason}"))
+    }
+
+    pub fn do_reads_fail(&self) -> bool {
+        self.is_active() && matches!(self.failure, Some((_, _, false)))
+    }
+
+    pub fn has_answered_lately(&self, now: Time) -> bool {
+        now - self.answered_at <= SIGN_LASTS
     }
 
     pub fn next_deadline(&self) -> Time {
@@ -125,14 +172,7 @@ impl Fallback {
         self.led_at = now;
     }
 
-    /// For a leader whose swap has succeeded.
-    pub fn is_heartbeat_due(&mut self, now: Time) -> bool {
-        let is_due = now >= self.heartbeat_at;
-        self.heartbeat_at = if is_due { now + HEARTBEAT_EVERY } else { self.heartbeat_at };
-        is_due
-    }
-
-    fn is_long(&self, wait: Duration) -> bool {
+    pub fn is_long(&self, wait: Duration) -> bool {
         self.timeout.is_some_and(|timeout| wait > timeout)
     }
 
@@ -164,7 +204,7 @@ impl Fallback {
         self.stop = Some((began, now));
         let Some(timeout) = self.timeout else { return false };
         let leaderless_for = now - self.led_at;
-        (self.has_failed(now) || now - self.answered_at > SIGN_LASTS)
+        (self.has_failed(now) || !self.has_answered_lately(now))
             && leaderless_for > SIGN_LASTS
             && (leaderless_for < timeout + SIGN_LASTS || others_agree)
             && now - began.max(self.led_at) < TIMEOUTS_FOR_A_STOP * timeout
@@ -217,10 +257,31 @@ impl Fallback {
         (self.memory, self.switched_at) = (Some(self.contents.clone()), now);
     }
 
-    pub fn leave(&mut self, now: Time) {
-        if self.memory.take().is_some() {
-            (self.switched_at, self.probe, self.is_probing) = (now, None, false);
+    /// Gives what the store in memory answers to the request that the real one is late with.
+    pub fn leave_late_store(&mut self, now: Time) -> StoreReply {
+        (self.memory, self.late_since) = (Some(self.contents.clone()), Some(now));
+        (self.is_readable, self.probe_at) = (false, now);
+        match self.request.clone().expect("one is out") {
+            (_, true) => self.call(StoreRequest::ReadRevision),
+            (request, false) => self.call(request),
         }
+    }
+
+    /// Gives the store that was in memory.
+    pub fn leave(&mut self, now: Time) -> Option<Contents> {
+        let memory = self.memory.take()?;
+        if self.late_since.take().is_none() {
+            self.switched_at = now;
+        }
+        (self.probe, self.is_probing, self.may_return) = (None, false, false);
+        Some(memory)
+    }
+
+    /// If it is time, goes back to the real store with a swap that brings it level with the one in memory.
+    pub fn poll_return(&mut self, now: Time) -> Option<StoreRequest> {
+        let memory = self.may_return.then(|| self.leave(now))??;
+        reached("coordinator: goes back to its store");
+        Some(StoreRequest::Swap(self.contents.swap_to(&memory)))
     }
 
     /// # Panics
@@ -231,7 +292,7 @@ impl Fallback {
 
     /// For the real store, which must be idle, to see whether it answers again.
     pub fn poll_read(&self, now: Time) -> Option<StoreRequest> {
-        (self.is_active() && now >= self.probe_at).then_some(StoreRequest::Read)
+        (self.is_active() && now >= self.probe_at && !self.may_return).then_some(StoreRequest::Read)
     }
 
     /// The same for a leader, which goes on to write its record there.
@@ -240,19 +301,46 @@ impl Fallback {
         self.probe.take().or(read).inspect(|_| self.is_probing = true)
     }
 
-    /// Takes note of each request to the real store.
-    pub fn note_request(&mut self, request: &StoreRequest) {
-        self.is_writing = matches!(request, StoreRequest::Swap(_));
+    /// Takes note of each request to the real store, and gives the one to send. A standby that `has_leader` now and then
+    /// reads more than it has asked for.
+    pub fn note_request(
+        &mut self,
+        now: Time,
+        request: StoreRequest,
+        has_leader: bool,
+    ) -> StoreRequest {
+        let is_due = has_leader && self.is_open() && now >= self.refresh_at;
+        let is_widened = is_due && request == StoreRequest::ReadRevision;
+        let request = if is_widened { StoreRequest::Read } else { request };
+        self.refresh_at = if is_widened { now + REFRESH_EVERY } else { self.refresh_at };
+        self.request = self.timeout.map(|_| (request.clone(), is_widened));
+        request
     }
 
-    /// And of each reply, unless the store in memory is in use.
-    pub fn note_reply(&mut self, now: Time, reply: &StoreReply) {
+    /// And of each reply, unless the store in memory is in use. Gives the answer to what was asked for.
+    pub fn handle_reply(&mut self, now: Time, reply: StoreReply) -> StoreReply {
+        self.note_reply(now, &reply);
+        match (reply, &self.request) {
+            (StoreReply::Contents(all), Some((_, true))) => StoreReply::Revision(all.revision),
+            (reply, _) => reply,
+        }
+    }
+
+    fn note_swapped(&mut self) {
+        self.failure = None;
+        if let Some((swap, _)) = self.request.take() {
+            self.contents.call(swap);
+        }
+    }
+
+    fn note_reply(&mut self, now: Time, reply: &StoreReply) {
         if !matches!(reply, StoreReply::Failed(_)) {
             self.answered_at = now;
         }
         let revision = match reply {
             StoreReply::Failed(reason) => return self.note_failure(now, reason),
-            StoreReply::Swapped | StoreReply::Conflict => return self.failure = None,
+            StoreReply::Swapped => return self.note_swapped(),
+            StoreReply::Conflict => return self.failure = None,
             StoreReply::Revision(revision) => {
                 self.is_readable &= *revision == self.contents.revision;
                 *revision
@@ -272,35 +360,43 @@ impl Fallback {
         self.failure.take_if(|(.., was_writing)| shows_leader || !*was_writing);
     }
 
-    pub fn note_failure(&mut self, now: Time, reason: &str) {
-        self.failure = Some((now, reason.to_owned(), self.is_writing));
-        self.is_readable &= self.is_writing;
+    fn note_failure(&mut self, now: Time, reason: &str) {
+        let is_writing = matches!(self.request, Some((StoreRequest::Swap(_), _)));
+        self.failure = Some((now, reason.to_owned(), is_writing));
+        self.is_readable &= is_writing;
     }
 
-    /// Takes the real store's reply while the one in memory is in use. Gives `true` if it is time for
-    /// the leader to step down.
-    pub fn handle_probe(&mut self, now: Time, reply: StoreReply) -> bool {
-        self.probe_at = now + PROBE_EVERY;
+    /// Takes the real store's reply while the one in memory is in use. A write that succeeds with some `slowness` is no
+    /// reason to go back.
+    pub fn handle_probe(&mut self, now: Time, reply: StoreReply, slowness: Option<String>) -> Next {
         let is_probe = std::mem::take(&mut self.is_probing);
-        match (reply, self.memory.as_ref().filter(|_| is_probe)) {
+        if is_probe || matches!(reply, StoreReply::Failed(_)) {
+            self.probe_at = now + PROBE_EVERY;
+        }
+        match (reply, self.memory.as_mut().filter(|_| is_probe)) {
             (StoreReply::Failed(reason), _) => self.note_failure(now, &reason),
             (StoreReply::Contents(found), Some(memory)) => {
                 if found.revision != Revision::default() && !may_replace(&found, memory) {
                     reached("coordinator: finds a record in its store that it must not replace");
-                    return true;
+                    return Next::StepDown;
                 }
-                let mut swap = found.swap_to(memory);
-                swap.next = Revision(swap.next.max(found.revision).0 + 1);
-                self.probe = Some(StoreRequest::Swap(swap));
+                if found.revision < self.contents.revision {
+                    log_store_written_again();
+                }
+                let next = Revision(memory.revision.max(found.revision).0 + 1);
+                memory.revision = next;
+                (self.probe, self.contents) =
+                    (Some(StoreRequest::Swap(found.swap_to(memory))), found);
+                return Next::SkipTo(next);
             }
-            (StoreReply::Swapped, Some(_)) => {
-                reached("coordinator: goes back to its store");
-                self.failure = None;
-                return true;
+            (StoreReply::Swapped, _) => {
+                self.note_swapped();
+                self.may_return = is_probe && slowness.is_none();
+                self.failure = slowness.map(|reason| (now, reason, true));
             }
             _ => {}
         }
-        false
+        Next::LeadOn
     }
 }
 
@@ -339,7 +435,8 @@ mod tests {
         fallback.note_reply(now, &StoreReply::Contents(own.clone()));
         fallback.enter(now);
         assert_eq!(fallback.poll_probe(now), Some(StoreRequest::Read));
-        let steps_down = fallback.handle_probe(now, StoreReply::Contents(found.clone()));
+        let next = fallback.handle_probe(now, StoreReply::Contents(found.clone()), None);
+        let steps_down = next == Next::StepDown;
         assert_eq!(fallback.poll_probe(now).is_none(), steps_down);
         !steps_down
     }

@@ -33,7 +33,7 @@ impl Coordinator {
     }
 
     fn absent_founder(&self, now: Time) -> Option<NodeId> {
-        let timeout = MAX_SILENT_LEASES * self.config.settings.lease;
+        let timeout = MAX_SILENT_LEASES * self.config.settings.grace();
         let workers = self.visitors.values().flatten().map(|join| join.worker);
         let heard = workers.filter(|it| self.signs.get(it).is_some_and(|&at| now - at < timeout));
         let here: Nodes = heard.map(|worker| worker.node).collect();

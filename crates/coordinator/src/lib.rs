@@ -8,7 +8,8 @@
 //! `standby` and `leader` are the two roles, `store` is where they write, and `record` is what.
 //! `witnesses` keep the record too, in case the store goes back, and `members` says which nodes count.
 //! `disputes` stops a history that lacks another's commits. `site` and `wrong_disk` keep out clones and other nodes' disks.
-//! `fallback` does without a shared store that has stopped working, or that `store_timing` finds too slow.
+//! `fallback` does without a shared store that has stopped working, or is late, and `store_timing` judges when to go back.
+//! `timing` has the timeouts of a change of leader.
 
 mod abdications;
 mod colleagues;
@@ -33,6 +34,7 @@ mod store;
 mod store_access;
 mod store_timing;
 mod succession;
+mod timing;
 mod witnesses;
 mod write_failure;
 mod wrong_disk;
@@ -42,7 +44,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ClusterId, Now, Time};
+use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::channels::{self, Arrival, Channels};
 use tidemark_proto::{
     Answer, Class, CoordinatorToNode, CoordinatorToOperator, DiskState, DisputeNote, Event, Frame,
@@ -89,12 +91,17 @@ pub struct Coordinator {
     /// Those of them that relays carry.
     channels: Channels,
     signs: SignsOfLife,
+    /// When each node last told it, as a standby, that its probes are lost.
+    lost_probes: BTreeMap<NodeId, Time>,
     /// When, as a standby, it may next tell stopping workers to wait for a leader.
     ask_to_stay_at: Time,
     /// The latest from each worker that has stopped with no leader at work, for whenever this one leads.
     last_reports: BTreeMap<WorkerId, LastReports>,
     exchange: ReportExchange,
     colleagues: Colleagues,
+    /// When, as the leader, it next tells them that it lives, and whether a swap has succeeded since it last did.
+    heartbeat_at: Time,
+    has_swapped: bool,
     role: Role,
     request: Option<StoreRequest>,
     /// Whether the store has a request of ours. It is given one at a time.
@@ -127,9 +134,12 @@ impl Coordinator {
             held_back: BTreeMap::new(),
             channels: Channels::new(channels::Role::Coordinator),
             signs: SignsOfLife::new(),
+            lost_probes: BTreeMap::new(),
             ask_to_stay_at: Time::default(),
             last_reports: BTreeMap::new(),
             exchange: ReportExchange::default(),
+            heartbeat_at: Time::default(),
+            has_swapped: false,
             role: Role::Standby(Box::new(Standby::new(now.time, None))),
             request: None,
             is_store_busy: false,
@@ -239,7 +249,6 @@ impl Coordinator {
         let mut leader = Leader::new(self.config.clone(), record, witnesses, vigil, now);
         self.last_reports.values().for_each(|last| leader.handle_last_reports(now.time, last));
         self.exchange.all().for_each(|saved| leader.handle_saved_reports(saved));
-        leader.set_store_problem(self.fallback.problem(), self.fallback.fewest_witnesses());
         if self.is_stopping {
             reached("coordinator: leads again, since no successor has");
             leader.resign(now.time);
@@ -277,6 +286,9 @@ impl Coordinator {
         }
         self.introduce(now.time);
         self.review_fallback(now.time);
+        if self.store_deadline().is_some_and(|deadline| now.time >= deadline) {
+            self.go_on_without_store(now);
+        }
         let may_ask = !self.must_await_store() && self.refusal.is_none();
         if may_ask && self.exit_at.is_none() {
             self.lead_if_accepted(now);
@@ -293,6 +305,7 @@ impl Coordinator {
             }
             Role::Standby(_) => None,
             Role::Leader(leader) => {
+                leader.note_fallback(now.time, &self.fallback);
                 leader.tick(now, &self.signs, &mut self.links);
                 if leader.hears_enough() {
                     self.abdications.note_hearing_enough(now.time);
@@ -308,6 +321,7 @@ impl Coordinator {
             }
         };
         let request = self.route(now, request);
+        self.send_heartbeat(now.time);
         if let Role::Standby(standby) = &mut self.role {
             standby.turn_away_wrong_disks(&mut self.visitors, &mut self.links);
             standby.ask_witnesses(now.time, &self.visitors, &mut self.links);
@@ -323,12 +337,13 @@ impl Coordinator {
 
     pub fn next_deadline(&self) -> Option<Time> {
         let review_at = self.may_fall_back().then(|| self.fallback.next_deadline());
-        match &self.role {
+        let of_role = match &self.role {
             _ if self.exit_at.is_some() => self.exit_at,
             Role::Standby(_) if self.must_await_store() || self.refusal.is_some() => review_at,
             Role::Standby(standby) => review_at.into_iter().chain([standby.next_deadline()]).min(),
             Role::Leader(leader) => leader.next_deadline(self.must_await_store()),
-        }
+        };
+        of_role.into_iter().chain(self.store_deadline()).min()
     }
 
     /// Tells an operator why this standby does not lead.
@@ -339,7 +354,7 @@ impl Coordinator {
     }
 
     fn excuse(&self, now: Time, standby: &Standby) -> String {
-        match self.fallback.problem() {
+        match self.fallback.problem(now) {
             Some(problem) if self.awaits_etcd() => {
                 format!("{problem}. {}", Risk::NoEtcd.advice())
             }
@@ -463,7 +478,9 @@ impl Coordinator {
             Role::Leader(leader) => Some(leader.cluster()),
             Role::Standby(_) => None,
         };
-        self.role = Role::Standby(Box::new(Standby::new(now, led)));
+        let mut standby = Standby::new(now, led);
+        standby.handle_vacancy(now);
+        self.role = Role::Standby(Box::new(standby));
         self.fallback.leave(now);
         self.questioned.clear();
         self.held_back.clear();

@@ -59,7 +59,10 @@ impl Coordinator {
             (NodeToCoordinator::ProbeLost(worker), Role::Leader(leader)) => {
                 leader.handle_probe_lost(worker)
             }
-            (NodeToCoordinator::Late(..) | NodeToCoordinator::ProbeLost(_), Role::Standby(_)) => {}
+            (NodeToCoordinator::ProbeLost(worker), Role::Standby(_)) => {
+                self.lost_probes.insert(worker.node, now);
+            }
+            (NodeToCoordinator::Late(..), Role::Standby(_)) => {}
             (NodeToCoordinator::Ping(sent), _) => {
                 self.links.send(link, &CoordinatorToNode::Echo(sent))
             }
@@ -132,6 +135,7 @@ impl Coordinator {
                     self.leaderless.note_node(now, join.worker.node);
                 }
             }
+            (NodeToCoordinator::Granted(ago), _) => self.handle_grant_by_another(now, ago),
             (NodeToCoordinator::Survey(survey), _) => self.handle_survey(now, link, &survey),
             (NodeToCoordinator::HearsMore(node), Role::Leader(leader)) => {
                 leader.handle_hears_more(now, node)
@@ -155,7 +159,7 @@ impl Coordinator {
 
     fn handle_colleague(&mut self, now: Time, message: CoordinatorToCoordinator) {
         let cluster = self.cluster();
-        if let CoordinatorToCoordinator::Leading(of)
+        if let CoordinatorToCoordinator::Leading { cluster: of, .. }
         | CoordinatorToCoordinator::Leaderless(of, _)
         | CoordinatorToCoordinator::Claiming(of, ..)
         | CoordinatorToCoordinator::Resigning(of)
@@ -171,12 +175,8 @@ impl Coordinator {
                     self.note_colleagues_config(now, is_alone);
                 }
             }
-            (CoordinatorToCoordinator::Leading(_), role) => {
-                self.fallback.note_leader(now);
-                if let Role::Standby(standby) = role {
-                    standby.handle_heartbeat(now);
-                    self.awaits_successor_until = None;
-                }
+            (CoordinatorToCoordinator::Leading { lease, is_working, .. }, _) => {
+                self.handle_heartbeat(now, lease, is_working)
             }
             (CoordinatorToCoordinator::Leaderless(_, node), _) => {
                 self.leaderless.note_colleague(now, node)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tidemark_dpr::probe::reached;
 use tidemark_proto::Revision;
 
 /// Named values and the one revision that guards them all. An empty store is at revision 0.
@@ -25,6 +26,15 @@ impl Contents {
             deletes: gone.cloned().collect(),
         }
     }
+}
+
+/// A standby cannot tell which of these it was.
+pub(super) fn log_store_written_again() {
+    reached("coordinator: writes a store again that has gone back");
+    tracing::warn!(
+        "the coordinator's store has missed some changes, or has been emptied or put back; writing it \
+         again from the witnesses' record"
+    );
 }
 
 /// Atomic and durable: if the store is at `expected`, make these changes and move it to `next`.

@@ -1,12 +1,15 @@
 //! Takes the role's requests to the store, or to the [fallback](crate::fallback), and brings the replies.
 
+use std::time::Duration;
+
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Time};
 use tidemark_proto::{CoordinatorToCoordinator, Term};
 
-use crate::fallback::Fallback;
+use crate::fallback::{Fallback, Next};
 use crate::log_checks::{self, Obstacle};
 use crate::standby::Standby;
+use crate::timing::Timing;
 use crate::{Coordinator, CoordinatorConfig, Role, StoreReply, StoreRequest};
 
 impl Coordinator {
@@ -14,11 +17,12 @@ impl Coordinator {
     pub fn poll_store(&mut self) -> Option<StoreRequest> {
         let request = self.request.take()?;
         self.write_failure.note_request(&request);
-        self.fallback.note_request(&request);
         Some(request)
     }
 
     pub(super) fn ask_store(&mut self, now: Time, request: StoreRequest) {
+        let has_leader = matches!(&self.role, Role::Standby(it) if it.suspects_from().is_some());
+        let request = self.fallback.note_request(now, request, has_leader);
         self.store_timing.note_request(now, &request, self.config.settings.lease);
         (self.request, self.is_store_busy) = (Some(request), true);
     }
@@ -28,31 +32,59 @@ impl Coordinator {
         self.store_timing.note_reply(now.time, &reply);
         self.write_failure.handle_reply(now.time, &reply);
         if !self.fallback.is_active() {
-            self.fallback.note_reply(now.time, &reply);
-            self.handle_reply(now, reply);
+            match self.fallback.handle_reply(now.time, reply) {
+                StoreReply::Failed(_) if self.may_leave_store(now.time) => {
+                    self.go_on_without_store(now)
+                }
+                reply => self.handle_reply(now, reply),
+            }
         } else if self.watches_for_store() && matches!(reply, StoreReply::Contents(_)) {
             self.fallback.leave(now.time);
             self.role = Role::Standby(Box::new(Standby::new(now.time, self.cluster())));
         } else if !matches!(reply, StoreReply::Revision(_)) {
-            let reply = self.fail_if_slow(now.time, reply);
-            if self.fallback.handle_probe(now.time, reply) {
-                self.step_down(now.time, "its store works again, so it claims that");
+            let slowness = self.store_timing.slowness(now.time);
+            match (self.fallback.handle_probe(now.time, reply, slowness), &mut self.role) {
+                (Next::SkipTo(revision), Role::Leader(leader)) => leader.skip_to(revision),
+                (Next::StepDown, _) => {
+                    self.step_down(now.time, "its store has a record that it must not replace");
+                }
+                _ => {}
             }
         }
     }
 
-    /// A write that succeeds slowly, or among slow ones, is no reason to go back to the store.
-    fn fail_if_slow(&self, now: Time, reply: StoreReply) -> StoreReply {
-        let slowness = self.store_timing.slowness(now).filter(|_| reply == StoreReply::Swapped);
-        slowness.map_or(reply, StoreReply::Failed)
+    /// From when the role may do without the store, and how long a request must have taken.
+    fn store_timeout(&self) -> Option<(Time, Duration)> {
+        let may = self.may_fall_back() && self.fallback.may_leave_late_store();
+        match &self.role {
+            _ if !may || planted("keep to a slow store") => None,
+            Role::Leader(leader) => {
+                Some((Time::default(), Timing::of(leader.lease()).commit_awaits_store))
+            }
+            Role::Standby(_) if planted("never lead without the store") => None,
+            Role::Standby(standby) => {
+                standby.suspects_from().map(|(from, timing)| (from, timing.claim_awaits_store))
+            }
+        }
     }
 
-    /// A leader then reads the store once more, and goes on with those contents in memory.
-    fn should_leave_store(&self, now: Time) -> bool {
-        self.store_timing.is_too_slow(now)
-            && self.may_fall_back()
-            && self.fallback.is_open_to_leader()
-            && !planted("keep to a slow store")
+    fn may_leave_store(&self, now: Time) -> bool {
+        self.store_timeout().is_some_and(|(from, _)| now >= from)
+    }
+
+    /// When the request that is out will be answered from memory instead.
+    pub(super) fn store_deadline(&self) -> Option<Time> {
+        let (from, timeout) = self.store_timeout()?;
+        Some(self.store_timing.late_at(timeout)?.max(from))
+    }
+
+    pub(super) fn go_on_without_store(&mut self, now: Now) {
+        reached("coordinator: leaves a late store");
+        let reply = self.fallback.leave_late_store(now.time);
+        if let Role::Standby(standby) = &mut self.role {
+            standby.leave_late_store();
+        }
+        self.handle_reply(now, reply);
     }
 
     fn handle_reply(&mut self, now: Now, reply: StoreReply) {
@@ -61,26 +93,8 @@ impl Coordinator {
             (Role::Leader(_), StoreReply::Swapped) if planted("announce before it is durable") => {}
             (Role::Leader(leader), StoreReply::Swapped) => {
                 leader.handle_swapped(now.time, &mut self.links);
-                self.send_heartbeat(now.time);
-                if self.should_leave_store(now.time) {
-                    self.ask_store(now.time, StoreRequest::Read);
-                }
-            }
-            (Role::Leader(leader), StoreReply::Contents(contents))
-                if leader.has_written(&contents) =>
-            {
-                reached("coordinator: leaves a slow store");
-                let slowness = self
-                    .store_timing
-                    .slowness(now.time)
-                    .unwrap_or_else(|| "its writes were late".into());
-                tracing::warn!(
-                    "the coordinator's store is too slow, since {slowness}; going on with the \
-                     witnesses alone"
-                );
-                self.fallback.note_failure(now.time, &slowness);
-                self.fallback.enter(now.time);
-                leader.set_store_problem(self.fallback.problem(), self.fallback.fewest_witnesses());
+                self.fallback.note_leader(now.time);
+                self.has_swapped = true;
             }
             (Role::Leader(_), StoreReply::Failed(reason)) => self.step_down(now.time, &reason),
             (Role::Leader(_), _) => {
@@ -147,7 +161,14 @@ impl Coordinator {
     /// Has a standby take the store in memory, or give it up.
     pub(super) fn review_fallback(&mut self, now: Time) {
         let is_due = self.fallback.is_review_due(now) && self.may_fall_back();
-        let (true, Role::Standby(_)) = (is_due, &self.role) else { return };
+        let (true, Role::Standby(standby)) = (is_due, &mut self.role) else { return };
+        if let Some(late_for) = self.fallback.late_for(now) {
+            if !standby.suspects(now) || self.fallback.is_long(late_for) {
+                standby.return_to_store(now);
+                self.fallback.leave(now);
+            }
+            return;
+        }
         if let Some(cluster) = self.likely_cluster().filter(|_| self.fallback.is_leaderless(now)) {
             let word = CoordinatorToCoordinator::Leaderless(cluster, self.config.node);
             self.colleagues.tell(now, &word, &mut self.links);
@@ -199,6 +220,10 @@ impl Coordinator {
         }
         if let Some(request) = request {
             let reply = self.fallback.call(request);
+            let is_idle = !self.is_store_busy;
+            if let Some(swap) = is_idle.then(|| self.fallback.poll_return(now.time)).flatten() {
+                return Some(swap);
+            }
             self.handle_reply(now, reply);
         }
         match self.role {

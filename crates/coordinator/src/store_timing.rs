@@ -2,8 +2,8 @@
 //!
 //! | The store | What follows |
 //! | --- | --- |
-//! | Was slow over its last request | A standby gives the leader longer to write |
-//! | Has spent a fifth of the recent time in slow requests | It is *too slow*. Standbys stay that patient, and the leader [does without it](crate::fallback), if it may |
+//! | Was slow over its last request | A standby gives the leader longer to write, and a leader that [does without it](crate::fallback) does not go back |
+//! | Has spent a fifth of the recent time in slow requests | It is *too slow*, and both of those last |
 //! | Has then been quick for its *probation*, which doubles with each relapse | It is used again |
 //! | Has had one request for seconds | Operators are told that it is not working |
 
@@ -39,6 +39,7 @@ struct Request {
     has_known_size: bool,
     is_write: bool,
     slow_after: Duration,
+    for_size: Duration,
     is_logged: bool,
 }
 
@@ -68,12 +69,18 @@ impl StoreTiming {
             StoreRequest::Swap(swap) => Some(swap.puts.iter().map(|it| it.1.len() as u32).sum()),
             StoreRequest::Read | StoreRequest::ReadRevision => None,
         };
-        let slow_after =
-            (lease / SLOW_SHARE_OF_LEASE).max(MIN_SLOW) + TIME_PER_BYTE * bytes.unwrap_or(0);
+        let for_size = TIME_PER_BYTE * bytes.unwrap_or(0);
+        let slow_after = (lease / SLOW_SHARE_OF_LEASE).max(MIN_SLOW) + for_size;
         let has_known_size = !matches!(request, StoreRequest::Read);
         let is_write = matches!(request, StoreRequest::Swap(_));
-        self.request =
-            Some(Request { sent: now, has_known_size, is_write, slow_after, is_logged: false });
+        self.request = Some(Request {
+            sent: now,
+            has_known_size,
+            is_write,
+            slow_after,
+            for_size,
+            is_logged: false,
+        });
     }
 
     pub fn note_reply(&mut self, now: Time, reply: &StoreReply) {
@@ -106,6 +113,11 @@ impl StoreTiming {
             _ => MIN_PROBATION,
         };
         self.probation = Some((now + length, length));
+    }
+
+    /// When the request that is out will be late, if a small one may take `timeout`.
+    pub fn late_at(&self, timeout: Duration) -> Option<Time> {
+        self.request.as_ref().map(|it| it.sent + timeout + it.for_size)
     }
 
     /// How long a request may take, if the last was slow or the store is too slow.

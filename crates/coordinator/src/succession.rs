@@ -9,6 +9,7 @@ use tidemark_proto::{CoordinatorToCoordinator, CoordinatorToNode, Link, Probe, S
 
 use crate::abdications::Cause;
 use crate::leader::nodes_heard;
+use crate::timing::Timing;
 use crate::{Coordinator, CoordinatorConfig, Role};
 
 /// How long a leader that has resigned stays, for its last messages to leave.
@@ -24,7 +25,9 @@ impl Coordinator {
             return self.exit_at = (Some(now) >= self.awaits_successor_until).then_some(now);
         };
         let is_first_try = self.awaits_successor_until.is_none();
-        if let Some(revision) = leader.has_resigned(now) {
+        if let Some(revision) =
+            leader.has_resigned(now).filter(|_| !self.fallback.may_soon_end(now))
+        {
             reached("coordinator: resigns");
             self.colleagues.tell(
                 now,
@@ -98,12 +101,42 @@ impl Coordinator {
         }
     }
 
-    /// Tells the other coordinators that its swaps succeed.
+    /// Swaps in memory always succeed, so a leader that makes those must also hear from its witnesses.
     pub(super) fn send_heartbeat(&mut self, now: Time) {
-        self.fallback.note_leader(now);
-        let may = self.may_fall_back() && self.fallback.is_heartbeat_due(now);
-        if let Some(cluster) = self.cluster().filter(|_| may) {
-            self.colleagues.tell(now, &CoordinatorToCoordinator::Leading(cluster), &mut self.links);
+        let is_due = now >= self.heartbeat_at && self.may_fall_back();
+        let (true, Role::Leader(leader)) = (is_due, &self.role) else { return };
+        let is_working = std::mem::take(&mut self.has_swapped)
+            && (!self.fallback.is_active() || leader.is_confirmed(now));
+        let (cluster, lease) = (leader.cluster(), leader.lease());
+        self.heartbeat_at = now + Timing::of(lease).heartbeat_every;
+        let heartbeat = CoordinatorToCoordinator::Leading { cluster, lease, is_working };
+        self.colleagues.tell(now, &heartbeat, &mut self.links);
+    }
+
+    pub(super) fn handle_heartbeat(&mut self, now: Time, lease: Duration, is_working: bool) {
+        let Role::Standby(standby) = &mut self.role else { return };
+        if !planted("only the store shows a leader") {
+            let (rank, timing) = (standby.rank(now, &self.config), Timing::of(lease));
+            let for_setbacks = timing.setback * ((1 << self.setbacks.at(now)) - 1);
+            let timeout = timing.silence(rank, self.newest_links.len()) + for_setbacks;
+            standby.handle_heartbeat(now, timing, timeout);
+        }
+        if is_working {
+            standby.defer_to_leader(now);
+            self.fallback.note_leader(now);
+            self.awaits_successor_until = None;
+        }
+    }
+
+    /// A leader that cannot do without its store may grant leases and commit nothing. So then only a claim that does not
+    /// go by the store is called off.
+    pub(super) fn handle_grant_by_another(&mut self, now: Time, ago: Duration) {
+        let needs_no_store = self.may_fall_back() && self.fallback.is_open();
+        if let Role::Standby(standby) = &mut self.role
+            && (needs_no_store || standby.suspects(now))
+            && !planted("a claim overlooks a leader's grants")
+        {
+            standby.handle_grant(now, ago);
         }
     }
 
@@ -129,13 +162,18 @@ impl Coordinator {
 
     /// A standby is stricter about whom it hears than the leader, so that a tie is no reason to move.
     pub(super) fn handle_survey(&mut self, now: Time, link: Link, survey: &Survey) {
-        let in_touch = self.nodes_in_touch(now);
+        let (mut in_touch, grace) = (self.nodes_in_touch(now), self.config.settings.grace());
+        in_touch.retain(|node| self.lost_probes.get(node).is_none_or(|&at| now - at > grace * 2));
         let Role::Standby(standby) = &mut self.role else { return };
+        let has_leader =
+            standby.sees_leader(now) || (self.fallback.is_open() && standby.hears_leader(now));
         let may_lead = self.refusal.is_none() && !self.is_stopping;
-        if !may_lead || standby.cluster() != Some(survey.cluster) || !standby.sees_leader(now) {
+        if !may_lead || standby.cluster() != Some(survey.cluster) || !has_leader {
             return;
         }
-        if survey.nodes.iter().filter(|node| in_touch.contains(node)).count() > survey.heard {
+        let heard = survey.nodes.iter().filter(|node| in_touch.contains(node)).count();
+        let has_store = survey.lacks_store && self.fallback.has_answered_lately(now);
+        if heard + usize::from(has_store) > survey.heard {
             standby.note_hearing_more(now);
             self.links.send(link, &CoordinatorToNode::HearsMore(self.config.node));
         }

@@ -26,7 +26,8 @@ use std::time::Duration;
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_proto::{
-    Class, CoordinatorToNode, Event, Frames, Lateness, Link, Links, NodeToCoordinator, WorkerId,
+    Class, CoordinatorToNode, Event, Frames, Lateness, Link, Links, NodeToCoordinator, Settings,
+    WorkerId,
 };
 
 use crate::lapses::{Expected, Lapses};
@@ -170,6 +171,9 @@ pub struct Heartbeats {
     timed_from: Option<IpAddr>,
     interval: Duration,
     sign_at: Time,
+    /// What lateness and probes are measured in, whatever the lease.
+    grace: Duration,
+    probe_at: Time,
 }
 
 impl Heartbeats {
@@ -193,6 +197,8 @@ impl Heartbeats {
             timed_from: None,
             interval: lease / SIGNS_PER_LEASE,
             sign_at: Time::default(),
+            grace: Settings::grace_of(lease),
+            probe_at: Time::default(),
         }
     }
 
@@ -213,7 +219,7 @@ impl Heartbeats {
     /// If it is worth a message. A hearer on its own machine says nothing about the network, and counts
     /// only if there is no other.
     fn lateness(&self, now: Time) -> Option<Lateness> {
-        let (own, lease) = (self.timed_from?, self.interval * SIGNS_PER_LEASE);
+        let (own, lease) = (self.timed_from?, self.grace);
         let hearers = if self.relays.is_empty() { &self.coordinators } else { &self.relays };
         let has_other = hearers.iter().any(|it| it.address.ip() != own)
             && !planted("time a relay on the same machine");
@@ -248,7 +254,7 @@ impl Heartbeats {
     }
 
     pub fn handle_event(&mut self, now: Time, event: &Event) {
-        let (lease, every) = (self.interval * SIGNS_PER_LEASE, self.interval);
+        let (lease, every) = (self.grace, self.interval);
         let direct = Expected { lease, every, held_for: Duration::ZERO };
         let relayed = Expected { held_for: MAX_ECHO_GAP, ..direct };
         for coordinator in &mut self.coordinators {
@@ -281,7 +287,7 @@ impl Heartbeats {
         let Some(own) = self.timed_from.filter(|_| !planted("time only small packets")) else {
             return;
         };
-        let (links, lease) = (&mut self.links, self.interval * SIGNS_PER_LEASE);
+        let (links, lease) = (&mut self.links, self.grace);
         for relay in self.relays.iter_mut().filter(|it| it.address.ip() != own) {
             if relay.review_probe(links) && relay.probe.is_long_lost() {
                 self.coordinators.iter_mut().for_each(|it| it.doubt(now, lease, links));
@@ -314,7 +320,7 @@ impl Heartbeats {
         let advanced =
             others.iter().filter(|&(it, count)| self.told.get(it).is_some_and(|told| told < count));
         self.progress.extend(advanced.map(|(&it, _)| (it, now)));
-        let recent = self.interval * SIGNS_PER_LEASE * LEASES_FOR_PROGRESS;
+        let recent = self.grace * LEASES_FOR_PROGRESS;
         self.progress.retain(|_, at| now - *at <= recent);
         let freeing = self.progress.keys().map(|&it| NodeToCoordinator::Freeing(it));
         let late = self.lateness(now).map(|it| NodeToCoordinator::Late(self.worker, it));
@@ -323,7 +329,10 @@ impl Heartbeats {
         let sign = |hearer: &mut Hearer, links: &mut Links| {
             signs.iter().for_each(|sign| hearer.tell(sign, links));
         };
-        self.review_probes(now);
+        if now >= self.probe_at {
+            self.probe_at = now + self.grace / SIGNS_PER_LEASE;
+            self.review_probes(now);
+        }
         let links = &mut self.links;
         for relay in &mut self.relays {
             sign(relay, links);

@@ -53,11 +53,11 @@ const MAX_BACKOFF: Duration = Duration::from_secs(3);
 const MAX_BACKOFF_WITH_A_TAIL: Duration = Duration::from_millis(500);
 /// One that ran for this long starts with a clean record.
 const STEADY_AFTER: Duration = Duration::from_secs(10);
-/// A worker whose event loop stands still for this many leases is killed. The coordinator has given
+/// A worker whose event loop stands still for this many graces is killed. The coordinator has given
 /// up on it by then, so this costs no rollback of its own. One that has the only copy of a shard is only resumed.
-const LEASES_FOR_A_HUNG_WORKER: u32 = 17;
-/// A stop waits this many leases for progress in freeing a dead worker, as the leader does.
-const LEASES_FOR_FREEING: u32 = 15;
+const GRACES_FOR_A_HUNG_WORKER: u32 = 17;
+/// A stop waits this many graces for progress in freeing a dead worker, as the leader does.
+const GRACES_FOR_FREEING: u32 = 15;
 /// Once this many successors in a row may have died of a tail, the next gets an empty one.
 const FAILURES_FOR_A_BAD_TAIL: u32 = 3;
 /// A successor that is killed while it reads a tail this large may have been killed for its memory.
@@ -231,7 +231,7 @@ impl Supervisor {
 
     /// Buries the dead, and starts whatever is due.
     fn tend(&mut self) {
-        let hung_after = self.cluster.config.settings().lease * LEASES_FOR_A_HUNG_WORKER;
+        let hung_after = self.cluster.config.settings().grace() * GRACES_FOR_A_HUNG_WORKER;
         for post in &mut self.posts {
             post.kill_if_hung(hung_after);
             post.reap();
@@ -293,12 +293,12 @@ impl Supervisor {
                 return true;
             }
             if Instant::now() >= deadline {
-                let lease = self.cluster.config.settings().lease;
+                let grace = self.cluster.config.settings().grace();
                 let is_forced = signal == Signal::KILL || (has_warned && self.is_told_to_stop);
                 let is_delivering = Instant::now() < gateways_deadline
                     && left().any(|post| post.process.role == Role::Gateway);
                 let is_at_work =
-                    is_delivering || left().any(|post| post.is_at_work(timeout, lease));
+                    is_delivering || left().any(|post| post.is_at_work(timeout, grace));
                 if is_forced || !is_at_work {
                     return false;
                 }
@@ -352,10 +352,10 @@ impl Post {
     }
 
     /// Whether a stop that has run out of `timeout` should still wait for it.
-    fn is_at_work(&self, timeout: Duration, lease: Duration) -> bool {
+    fn is_at_work(&self, timeout: Duration, grace: Duration) -> bool {
         let Some(watchdog) = self.watchdog() else { return false };
         let awaits_successor = self.last_successor == LastSuccessor::Allowed
-            && watchdog.has_freeing_advanced_within(lease * LEASES_FOR_FREEING);
+            && watchdog.has_freeing_advanced_within(grace * GRACES_FOR_FREEING);
         watchdog.silent_for() < timeout / 2 || watchdog.has_only_copy() || awaits_successor
     }
 

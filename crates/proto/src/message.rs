@@ -202,6 +202,8 @@ pub enum NodeToCoordinator {
     HearsMore(NodeId),
     /// A worker to every coordinator, again and again, once it has had no leader for some seconds.
     Leaderless,
+    /// A worker to a standby that asks for its report: it asked so long ago for the last lease that it was granted.
+    Granted(Duration),
     /// An owner to the leader, until the view shows them.
     RecordStreams(Vec<NewStream>),
     /// A mirror to the leader, after `StopMirror`.
@@ -318,8 +320,9 @@ pub enum CoordinatorToCoordinator {
     /// A coordinator to the others that it knows, each second: it listens at this address.
     /// It `is_alone` if its config has no other node.
     Colleague { cluster: ClusterId, address: SocketAddr, is_alone: bool },
-    /// The leader to the other coordinators, whose store may not show it: a swap has just succeeded.
-    Leading(ClusterId),
+    /// The leader's heartbeat to the other coordinators, which says how long its leases are. It `is_working` if
+    /// a swap has succeeded since the last, which their store may not show.
+    Leading { cluster: ClusterId, lease: Duration, is_working: bool },
     /// A standby on this node to the others, over and over: it has known no leader for a while.
     Leaderless(ClusterId, NodeId),
     /// A coordinator to the others, over and over: its claim of this term waits for the witnesses'

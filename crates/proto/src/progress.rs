@@ -63,6 +63,8 @@ pub struct ProgressReport {
     pub is_rerouting: bool,
     /// Every grant has lately come after the lease that it gave was over.
     pub lacks_lease: bool,
+    /// The shortest lease that would not have lapsed before the grants that it has had since its last report.
+    pub renewal_took: Duration,
     /// Sent with `states`: the replica hosts to which a link has broken, and that have answered no probe since.
     pub unreached_hosts: Option<Vec<WorkerId>>,
     /// Sent with `states`: the last report of each gateway that it has lately fed, with its age.

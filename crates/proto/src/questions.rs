@@ -5,12 +5,14 @@ use tidemark_dpr::{ClusterId, NodeId, Position, ShardId};
 
 use crate::Revision;
 
-/// Asks whether a standby hears more than `heard` of these nodes.
+/// Asks whether a standby hears more than `heard` of these nodes. One whose large packets are lost does not count.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
     pub cluster: ClusterId,
     pub nodes: Vec<NodeId>,
     pub heard: usize,
+    /// The leader cannot read its store, so a standby that can need only hear as many.
+    pub lacks_store: bool,
 }
 
 /// Asks whether a node could load a shard at this position.

@@ -1,6 +1,6 @@
 //! The cluster's status, as the leader gives it to operators and supervisors.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,10 @@ pub struct RollbackStatus {
 }
 
 impl ClusterStatus {
+    pub fn close_calls(&self) -> BTreeMap<NodeId, CloseCall> {
+        self.workers.iter().map(|it| (it.worker.node, it.close_call)).collect()
+    }
+
     /// The workers that want a mirror, and have a shard with none.
     pub fn unmirrored_workers(&self) -> BTreeSet<WorkerId> {
         let lacking = self.shards.iter().filter(|it| it.mirroring() == Mirroring::Lacking);
@@ -95,6 +99,26 @@ pub struct WorkerStatus {
     pub out_for: Option<Duration>,
     /// Unknown while it is down, and until it has reported.
     pub memory: Option<WorkerMemory>,
+    /// Its machine's worst, in the last minute or two under this leader.
+    pub close_call: CloseCall,
+}
+
+/// How near a machine has come to losing its lease.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CloseCall {
+    /// For how long the leader heard none of its processes. Beyond a lease, it is given up on.
+    pub silence: Duration,
+    /// From a worker's asking for one lease to the grant of the next. Beyond a lease, its shards pause.
+    pub renewal: Duration,
+}
+
+impl CloseCall {
+    pub fn worst(self, other: CloseCall) -> CloseCall {
+        CloseCall {
+            silence: self.silence.max(other.silence),
+            renewal: self.renewal.max(other.renewal),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

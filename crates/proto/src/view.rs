@@ -61,6 +61,19 @@ pub struct Settings {
 
 impl Settings {
     pub const MAX_UPTIME_LEAD: Duration = MAX_UPTIME_STEP.saturating_add(TIME_TO_STORE);
+    /// A longer lease is renewed as often as one of this length. Each grant also confirms the clients'
+    /// feeds, and their timeouts do not grow with the lease.
+    pub const MAX_PACING_LEASE: Duration = Duration::from_millis(1200);
+
+    /// How long a sound machine may be held up. Every verdict on one that is still heard counts in this, and not in
+    /// leases, so a short lease finds a dead machine sooner and takes no slow one for dead.
+    pub fn grace(&self) -> Duration {
+        Settings::grace_of(self.lease)
+    }
+
+    pub fn grace_of(lease: Duration) -> Duration {
+        lease.max(Duration::from_millis(600))
+    }
 
     /// How many nodes keep each log. The spare third means that one slow disk delays nothing.
     pub fn full_copies(&self) -> usize {

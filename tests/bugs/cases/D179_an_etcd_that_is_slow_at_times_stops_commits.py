@@ -1,4 +1,3 @@
-# Expected to fail: open bug D179.
 """Promise: the cluster makes progress while its store works, and with two copies it does without an etcd that is down or keeps being slow.
 
 Trigger: three machines with two copies. Etcd is overloaded: 40% of its answers are prompt, and the rest take 2.5 s. None fails.

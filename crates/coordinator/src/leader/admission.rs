@@ -3,8 +3,8 @@
 //!
 //! A second machine with an id that is in use may give the same address as the first. It then looks
 //! like a restart, until the first is heard again. So a worker from a new supervisor is held back while
-//! one from the last is connected and has spoken within half a lease. After a real restart that ends
-//! before the old lease does. If the other is still speaking a lease later, the newcomer is turned away.
+//! one from the last is connected and has spoken within half a [grace](tidemark_proto::Settings::grace).
+//! If the other is still speaking a grace later, the newcomer is turned away.
 
 use std::time::Duration;
 
@@ -49,7 +49,7 @@ fn is_too_early(cx: &Context, now: Time, join: &Join) -> bool {
 }
 
 fn judge_beside_another_run(cx: &mut Context, now: Time, join: &Join, asked_at: Time) -> Admission {
-    let (node, lease) = (join.worker.node, cx.view.settings.lease);
+    let (node, grace) = (join.worker.node, cx.view.settings.grace());
     let is_known = cx.roster.turned_away.get(&node) == Some(&join.supervisor);
     let others = cx.roster.workers_of(node).filter(|it| is_known || it.link.is_some());
     let others = others.filter_map(|it| Some((it.heard, it.join.as_ref()?)));
@@ -62,7 +62,7 @@ fn judge_beside_another_run(cx: &mut Context, now: Time, join: &Join, asked_at: 
     let is_second = match is_known {
         true => cx.roster.unheard_for(now, worker) < replace_after(cx),
         // A join alone shows nothing, since a run that lost power may have left it on an open link.
-        false => cx.roster.workers[&worker].has_answered && heard > asked_at + lease,
+        false => cx.roster.workers[&worker].has_answered && heard > asked_at + grace,
     };
     if is_second {
         cx.roster.turned_away.insert(node, join.supervisor);
@@ -71,11 +71,11 @@ fn judge_beside_another_run(cx: &mut Context, now: Time, join: &Join, asked_at: 
     if is_known {
         cx.roster.turned_away.remove(&node);
     }
-    if now - heard < lease / 2 { Admission::Hold } else { Admission::Admit }
+    if now - heard < grace / 2 { Admission::Hold } else { Admission::Admit }
 }
 
 fn replace_after(cx: &Context) -> Duration {
-    REPLACE_AFTER.max(cx.view.settings.lease * 2)
+    REPLACE_AFTER.max(cx.view.settings.grace() * 2)
 }
 
 /// Why this process must not join, for its operator.

@@ -21,6 +21,7 @@ use super::roster::{Roster, Vigil};
 use super::saved_reports::Saved;
 use crate::CoordinatorConfig;
 use crate::domains::Domains;
+use crate::timing::Timing;
 
 /// However much is happening, decisions are batched this long.
 const MIN_REVIEW_GAP: Duration = Duration::from_millis(1);
@@ -146,7 +147,7 @@ impl Context {
             rollback_causes: BTreeMap::new(),
             allowance: Allowance::default(),
             roster: Roster::new(&view, vigil, now),
-            sickness: Sickness::new(view.settings.lease, now),
+            sickness: Sickness::new(view.settings.grace(), now),
             domains: Domains::of(view.layout.nodes.keys().copied(), &view.zones),
             disks: Disks::new(config.mark_seed()),
             heard: vec![Heard::default(); view.settings.shards],
@@ -158,6 +159,10 @@ impl Context {
             view,
             config,
         }
+    }
+
+    pub fn timing(&self) -> Timing {
+        Timing::of(self.view.settings.lease)
     }
 
     pub fn is_holding(&self) -> bool {

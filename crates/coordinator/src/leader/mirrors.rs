@@ -161,7 +161,9 @@ fn median_persisted(cx: &Context) -> Version {
 }
 
 fn is_silent(cx: &Context, now: Time, worker: WorkerId) -> bool {
-    cx.roster.silent_for(now, worker) > cx.view.settings.lease / SILENT_SHARE_OF_LEASE
+    let (settings, is_fading) = (&cx.view.settings, cx.roster.is_fading(now, worker));
+    let unit = if is_fading { settings.lease } else { settings.grace() };
+    cx.roster.silent_for(now, worker) > unit / SILENT_SHARE_OF_LEASE
 }
 
 fn worker_of(cx: &Context, process: Incarnation) -> Option<WorkerId> {

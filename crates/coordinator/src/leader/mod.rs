@@ -19,6 +19,7 @@ mod admission;
 mod backlog;
 mod bystanders;
 mod census;
+mod close_calls;
 mod commits;
 mod context;
 mod deletion;
@@ -52,8 +53,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
-    ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions, Detour, DiskState,
-    DisputeNote, Join, KeptOffer, LastReports, Lateness, Link, Links, NewStream,
+    CloseCall, ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions, Detour,
+    DiskState, DisputeNote, Join, KeptOffer, LastReports, Lateness, Link, Links, NewStream,
     OperatorToCoordinator, ProgressReport, Revision, Risk, SavedReports, Show, Term, Verdict,
     WorkerId,
 };
@@ -76,12 +77,13 @@ use self::space::Space;
 use self::status::{Notes, Reporter};
 use self::stops::Stops;
 use self::survey::Surveys;
+use crate::fallback::Fallback;
 use crate::members::nodes_at_work;
 use crate::record::Record;
+use crate::timing::QUIET_STORE;
 use crate::witnesses::Witnesses;
-use crate::{Contents, CoordinatorConfig, Swap};
+use crate::{CoordinatorConfig, Swap};
 
-const REVIEW_EVERY: Duration = Duration::from_millis(25);
 const ABDICATE_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Leader {
@@ -132,8 +134,14 @@ impl Leader {
     }
 
     /// For one that [does without its store](crate::fallback).
-    pub fn set_store_problem(&mut self, problem: Option<String>, fewest_witnesses: usize) {
-        (self.notes.store_problem, self.publisher.marks.fewest) = (problem, fewest_witnesses);
+    pub fn note_fallback(&mut self, now: Time, fallback: &Fallback) {
+        let problem = fallback.problem(now);
+        if let (None, Some(problem)) = (&self.notes.store_problem, &problem) {
+            tracing::warn!("{problem}; going on with the witnesses alone");
+        }
+        self.notes.store_problem = problem;
+        self.publisher.marks.fewest = fallback.fewest_witnesses();
+        self.surveys.lacks_store = fallback.do_reads_fail();
     }
 
     pub fn note_whether_left(&mut self, has_left: bool) {
@@ -189,10 +197,17 @@ impl Leader {
         self.publisher.marks.stored().term
     }
 
-    /// Whether a store is as this leader's last swap left it.
-    pub fn has_written(&self, contents: &Contents) -> bool {
-        contents.revision == self.publisher.stored
-            && Record::decode(contents).is_ok_and(|it| it.marking.term == self.witnessed_term())
+    pub fn lease(&self) -> Duration {
+        self.cx.view.settings.lease
+    }
+
+    /// Whether the witnesses have lately confirmed its term, if it has asked them to.
+    pub fn is_confirmed(&self, now: Time) -> bool {
+        self.publisher.marks.round_wait(now) < QUIET_STORE
+    }
+
+    pub fn skip_to(&mut self, revision: Revision) {
+        self.publisher.skip_to(&mut self.cx, revision);
     }
 
     /// Whether a worker has heard of a revision or a change that this leader never wrote.
@@ -298,6 +313,8 @@ impl Leader {
         else {
             return;
         };
+        let call = CloseCall { renewal: report.renewal_took, ..CloseCall::default() };
+        self.notes.close_calls.note(now, worker.node, call);
         if is_first {
             cx.review_soon();
         }
@@ -465,7 +482,7 @@ impl Leader {
         self.look(now, signs);
         let Leader { cx, commits, rollbacks, placer, stops, publisher, .. } = self;
         cx.reviewed_at = now;
-        cx.timers.set(Timer::Review, now + REVIEW_EVERY);
+        cx.timers.set(Timer::Review, now + cx.timing().review_every.max(cx.gathering_time()));
         cx.sickness.review(now, &cx.view, &cx.heard);
         self.cut_offs.review(cx, now);
         placer.review_complaints(cx, now);
@@ -498,7 +515,7 @@ impl Leader {
         let is_final_stop = stops.is_final(cx, &publisher.marks, now);
         publisher.marks.review(cx, both_clocks, is_final_stop);
         stops.review(cx, &publisher.marks, now, links);
-        self.surveys.review(cx, &publisher.marks, now, signs, links);
+        self.surveys.review(cx, &publisher.marks, now, (signs, &self.cut_offs), links);
         self.answer_confirmed(now, links);
         self.ask_witnesses(now, links);
     }
@@ -515,6 +532,10 @@ impl Leader {
         let is_present = |node| self.publisher.marks.is_present(&self.cx, node);
         let at_work = nodes_at_work(&self.cx.view.layout, is_present);
         self.cx.roster.look(now, &at_work, &self.cx.view.zones, signs, is_half_enough);
+        for &node in self.cx.view.layout.nodes.keys() {
+            let silence = self.cx.roster.machine_silent_for(now, node);
+            self.notes.close_calls.note(now, node, CloseCall { silence, ..CloseCall::default() });
+        }
     }
 
     pub fn next_deadline(&self, is_store_busy: bool) -> Option<Time> {

@@ -25,19 +25,16 @@ use super::retention::Retention;
 use super::stops::is_in_service;
 use crate::lost::LostOperations;
 use crate::record::{Deltas, Watched};
+use crate::timing::WRITE_EVERY;
 use crate::witnesses::{ENOUGH_WITNESSES, Marking};
 use crate::{Swap, record};
 
 /// A lease request that nobody is waiting for can wait this long to share a write with others.
 const RENEWAL_TIMEOUT: Duration = Duration::from_millis(20);
-/// How often a leader writes to a shared store just to show the standbys that it lives.
-const WRITE_EVERY: Duration = Duration::from_millis(100);
 /// Every worker tells of lost operations after a rollback, each at its own moment.
 const SAVE_LOST_EVERY: Duration = Duration::from_secs(1);
 /// A swap or a round that has taken this long may hold up grants for long enough to worry workers.
 const SLOW_WRITE: Duration = Duration::from_millis(20);
-/// Requests go ahead of a swap that has taken this share of a lease.
-const LATE_WRITE_SHARE_OF_LEASE: u32 = 6;
 
 pub(super) struct LeaseRequest {
     pub link: Link,
@@ -123,6 +120,11 @@ impl Publisher {
         self.writing.is_some()
     }
 
+    /// For a store that is now at this revision, though no swap has moved it there. None may be out.
+    pub fn skip_to(&mut self, cx: &mut Context, revision: Revision) {
+        (self.stored, cx.next_revision) = (revision, Revision(revision.0 + 1));
+    }
+
     /// Counts the uptime, forgets old cuts by it, and has what was counted saved.
     pub fn review(&mut self, cx: &mut Context, now: Time, is_resigning: bool) {
         self.retention.count(now, &cx.view, cx.announced.uptime.now);
@@ -137,11 +139,10 @@ impl Publisher {
     /// Begins a round for the leases that wait for a late swap. With fewer witnesses, an operator may let
     /// one go on alone, and only the store then shows that it has a rival.
     pub fn overtake_late_swap(&mut self, cx: &Context, now: Time) {
-        let waiting_since = match self.writing {
-            Some(_) => Some(self.wrote_at),
-            None => self.requests.leases.values().map(|it| it.arrived).min(),
-        };
-        if now - waiting_since.unwrap_or(now) < cx.view.settings.lease / LATE_WRITE_SHARE_OF_LEASE
+        let carried = self.writing.iter().flat_map(|(_, batch)| batch.requests.leases.values());
+        let waiting_since = carried.chain(self.requests.leases.values()).map(|it| it.arrived).min();
+        if now - waiting_since.unwrap_or(now)
+            < cx.timing().lease_awaits_store + cx.gathering_time() * 2
             || self.marks.groups().any(|group| group.len() < ENOUGH_WITNESSES)
             || planted("leases wait for the store")
         {

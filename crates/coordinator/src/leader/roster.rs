@@ -9,7 +9,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Incarnation, NodeId, Time, WorldLine};
 use tidemark_proto::{
-    Join, Layout, Link, Member, ProgressReport, Revision, View, WorkerId, WorkerMemory, Zones,
+    Join, Layout, Link, Member, ProgressReport, Revision, Settings, View, WorkerId, WorkerMemory,
+    Zones,
 };
 
 use super::failures::{Evidence, Excuse};
@@ -331,6 +332,12 @@ impl Roster {
         now - heard.max(self.resumed_at)
     }
 
+    /// How long the leader has listened in vain for any process of the node.
+    pub fn machine_silent_for(&self, now: Time, node: NodeId) -> Duration {
+        let signs = self.workers_of(node).map(|presence| presence.alive);
+        now - signs.chain(self.supervisors.get(&node).copied()).fold(self.resumed_at, Time::max)
+    }
+
     /// When its loads were last seen to make progress.
     pub fn worked_at(&self, worker: WorkerId) -> Time {
         self.workers.get(&worker).map_or(Time::default(), |presence| presence.work_done.1)
@@ -406,7 +413,8 @@ impl Roster {
     pub fn is_up(&self, now: Time, layout: &Layout, worker: WorkerId) -> bool {
         self.admitted(layout, worker).is_some_and(|presence| {
             // A join that a standby kept counts as heard when it takes over, however old it is.
-            let is_talking = now - presence.heard.min(presence.alive) < self.lease;
+            let is_talking = now - presence.alive < self.lease
+                && now - presence.heard < Settings::grace_of(self.lease);
             let is_prompt = presence.slow_since.is_none();
             presence.link.is_some() && !presence.is_stopping && is_talking && is_prompt
         })

@@ -11,6 +11,7 @@ use tidemark_proto::{
 };
 
 use super::census::CensusTaker;
+use super::close_calls::CloseCalls;
 use super::context::Context;
 use super::failures::Gateways;
 use super::marks::Marks;
@@ -32,6 +33,7 @@ pub(super) struct Notes {
     pub readings: Readings,
     pub gateways: Gateways,
     pub census: CensusTaker,
+    pub close_calls: CloseCalls,
     /// What is wrong with the store, if it leads without that.
     pub store_problem: Option<String>,
 }
@@ -105,6 +107,7 @@ impl Reporter<'_> {
             out_for: self.cx.sickness.out_for(now, worker.node),
             zone: self.cx.announced.zones.of(worker.node).cloned(),
             memory: self.cx.memory_of(now, worker),
+            close_call: self.notes.close_calls.of(worker.node),
         });
         let workers: Vec<_> = workers.collect();
         let full = workers.iter().filter_map(|it| Some((it.worker, it.memory?)));

@@ -81,7 +81,7 @@ impl Stops {
     pub fn review(&mut self, cx: &Context, marks: &Marks, now: Time, links: &mut Links) {
         let stopping: BTreeMap<_, _> = cx.roster.stopping().collect();
         // After a lease, those that a partition has cut off no longer seem to be up.
-        let leads_few = cx.roster.isolated_for(now) > cx.view.settings.lease;
+        let leads_few = cx.roster.isolated_for(now) > cx.view.settings.grace();
         if !stopping.is_empty() || (leads_few && can_commit(cx, marks, now)) {
             self.stop_seen_at = Some(now);
         }

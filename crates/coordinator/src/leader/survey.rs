@@ -2,16 +2,19 @@
 //!
 //! A leader that hears most nodes may still be cut from those that hold a shard's copies, or from the
 //! witnesses. While that keeps a shard from committing, it asks the standbys whether they hear more.
+//! So it does if it loses most nodes' large packets, or cannot reach its store, since a standby may have the same fault.
 //! The question and the answer go by way of workers, since the cut may be between the coordinators.
-//! The lead only ever passes this way to one that hears more, so it cannot go round in a circle.
+//! The lead only ever passes this way to one that does better, so it cannot go round in a circle.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{CoordinatorToNode, Links, Survey};
 
 use super::context::Context;
+use super::failures::CutOffs;
 use super::marks::Marks;
 use super::roster::{SignsOfLife, nodes_heard};
 use super::stops::can_commit;
@@ -27,6 +30,8 @@ const GIVE_WAY_AFTER: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Surveys {
+    /// Whether the leader goes on with a store that it cannot even read.
+    pub lacks_store: bool,
     ask_at: Time,
     /// By standby, when the first and the last of a run of answers arrived.
     answers: BTreeMap<NodeId, (Time, Time)>,
@@ -38,7 +43,7 @@ impl Surveys {
         cx: &Context,
         marks: &Marks,
         now: Time,
-        signs: &SignsOfLife,
+        (signs, cut_offs): (&SignsOfLife, &CutOffs),
         links: &mut Links,
     ) {
         if !cx.config.is_store_shared || now < self.ask_at {
@@ -48,15 +53,19 @@ impl Surveys {
         self.answers.retain(|_, (_, last)| now - *last < ANSWER_LASTS);
         let (layout, settings) = (&cx.view.layout, &cx.view.settings);
         let nodes: Vec<NodeId> = layout.nodes.keys().copied().collect();
-        let mut heard = nodes_heard(signs, now, settings.lease);
+        let mut heard = nodes_heard(signs, now, settings.grace());
         heard.retain(|node| layout.nodes.contains_key(node));
         // The loss of fewer nodes than there are copies is mended by a failover.
-        if nodes.len() - heard.len() < settings.copies
-            || (cx.in_service().count() == settings.shards && can_commit(cx, marks, now))
-        {
+        let hears_enough = nodes.len() - heard.len() < settings.copies
+            || (cx.in_service().count() == settings.shards && can_commit(cx, marks, now));
+        let is_cut_off =
+            cut_offs.is_leader_cut_off() && !planted("a leader that can commit asks no standby");
+        let lacks_store = self.lacks_store && !planted("a leader keeps the lead without its store");
+        if hears_enough && !is_cut_off && !lacks_store {
             return self.answers.clear();
         }
-        let survey = Survey { cluster: cx.view.cluster, nodes, heard: heard.len() };
+        let whole = heard.iter().filter(|&&node| !(is_cut_off && cut_offs.has_lost_probe(node)));
+        let survey = Survey { cluster: cx.view.cluster, nodes, heard: whole.count(), lacks_store };
         let through = heard.iter().filter_map(|&node| cx.roster.links_to(node).pop());
         links.broadcast(through.take(MAX_NODES_ASKED_THROUGH), &CoordinatorToNode::Survey(survey));
     }

@@ -55,6 +55,8 @@ pub(super) struct Claim {
     pub is_stale: bool,
     /// Enough witnesses vouch for the draft, but they have all restarted.
     pub lacks_sound_witness: bool,
+    /// Whether its swap replaces a record that is older than a sound store's.
+    pub mends_store: bool,
     pub began: Time,
 }
 
@@ -68,6 +70,7 @@ impl Claim {
             lull: Lull::default(),
             is_stale: false,
             lacks_sound_witness: false,
+            mends_store: false,
             began: now,
         }
     }
@@ -121,6 +124,11 @@ impl Claim {
         !self.has_term() && marking.is_some_and(|it| !self.witnesses.is_any_sound(it))
     }
 
+    /// Whether they have every announced change, however many other disks have gone back.
+    pub fn are_most_sound(&self) -> bool {
+        self.draft.as_ref().is_some_and(|it| self.witnesses.are_most_sound(&it.record.marking))
+    }
+
     /// Whether the reports so far show that the draft has every change that was announced.
     pub fn is_vouched_for(&mut self) -> bool {
         let Claim { draft: Some(draft), witnesses, is_stale: false, .. } = self else {
@@ -133,14 +141,9 @@ impl Claim {
     pub fn seal(&mut self) -> Swap {
         let Draft { record, source, .. } = self.draft.as_mut().expect("it has been vouched for");
         let is_stored = source.revision == Revision::default() || *source == self.found;
-        if !is_stored && may_trail(&self.found, record.marking.edition()) {
+        self.mends_store = !is_stored && !may_trail(&self.found, record.marking.edition());
+        if !is_stored && !self.mends_store {
             reached("coordinator: takes the last commits from a witness");
-        } else if !is_stored {
-            reached("coordinator: writes a store again that has gone back");
-            tracing::warn!(
-                "the coordinator's store has been emptied or put back; writing it again from the \
-                 witnesses' record"
-            );
         }
         reached("coordinator: claims the store");
         if record.marking.term == Term::default() {

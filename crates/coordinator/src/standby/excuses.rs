@@ -6,8 +6,9 @@ use tidemark_dpr::Time;
 use tidemark_proto::problems::IS_A_STANDBY;
 use tidemark_proto::{Edition, Revision};
 
+use super::Standby;
 use super::claim::{Claim, Draft};
-use super::{Standby, TIMEOUT};
+use crate::timing::QUIET_STORE;
 
 /// A claim that has waited this long for its witnesses is worth an operator's attention.
 const NOTABLE_WAIT: Duration = Duration::from_secs(2);
@@ -56,7 +57,7 @@ impl Standby {
     }
 
     pub(super) fn explain_search(&mut self, now: Time, excuse: String) {
-        if self.excuse != excuse && now - self.began > TIMEOUT {
+        if self.excuse != excuse && now - self.began > QUIET_STORE {
             tracing::warn!("{excuse}");
             self.excuse = excuse;
         }

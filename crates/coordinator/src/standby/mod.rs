@@ -1,4 +1,6 @@
-//! Waiting to lead: watching the store for a leader that has gone quiet, and claiming it.
+//! Waiting to lead: watching for a leader that has gone quiet, and claiming the store.
+//!
+//! A leader's silence is usually noticed by [`suspicion`]. A standby that has not heard one watches the store instead.
 //!
 //! It claims with the newest record of the store and the witnesses, so a store that has gone back is
 //! written again. `choice` picks that record, and `claim` has the steps.
@@ -14,13 +16,16 @@ mod excuses;
 mod histories;
 mod notes;
 mod setbacks;
+mod suspicion;
 mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
+use tidemark_proto::problems::IS_A_STANDBY;
 use tidemark_proto::{
     Answer, DiskState, Dispute, DisputeNote, Edition, Join, Kept, Link, Links, Point, Revision,
     Term, Verdict, WorkerId,
@@ -33,17 +38,16 @@ use self::evidence::Evidence;
 use self::histories::{has_missed_a_rewind, has_outlived, has_parted, is_of_this_copy};
 use self::setbacks::MAX_SETBACKS;
 pub(super) use self::setbacks::Setbacks;
+use self::suspicion::Suspicion;
 use self::upgrade::Origins;
 use super::leader::Vigil;
 use super::record::Record;
 use super::sealing::Lenders;
+use super::store::log_store_written_again;
+use super::timing::{QUIET_STORE, QUIET_STORE_PER_RANK, Timing, WATCH_EVERY};
 use super::witnesses::Witnesses;
 use super::{CoordinatorConfig, StoreReply, StoreRequest, wrong_disk};
 
-const WATCH_EVERY: Duration = Duration::from_millis(50);
-/// How long a leader may go without writing. Each rank waits a little longer than the one before.
-const TIMEOUT: Duration = Duration::from_millis(450);
-const TIMEOUT_PER_RANK: Duration = Duration::from_millis(60);
 /// For this long after it has heard more nodes than the leader, a standby takes over ahead of the rest.
 const PRECEDENCE_LASTS: Duration = Duration::from_secs(1);
 /// A claim that takes longer than this tells the other coordinators, and again as often.
@@ -88,6 +92,7 @@ pub(super) struct Standby {
     /// Until when it defers to a leader that the store does not show.
     defers_until: Time,
     precedes_until: Time,
+    suspicion: Suspicion,
     began: Time,
     /// Until when an operator wants a cluster [founded](crate::founding).
     pub founds_until: Time,
@@ -121,6 +126,8 @@ pub(super) struct Standby {
     origins: Origins,
     /// Whether it must not claim if every witness has restarted, since it [cannot read](super::fallback) the store.
     pub needs_sound_witness: bool,
+    /// Or unless most have not, since it has not waited long for the store.
+    needs_most_sound: bool,
     /// Nor may it then claim a record that has fewer witnesses than this.
     pub fewest_witnesses: usize,
     /// How long the store took over its last request, if that was slow.
@@ -146,6 +153,7 @@ impl Standby {
             resigned_at: None,
             defers_until: Time::default(),
             precedes_until: Time::default(),
+            suspicion: Suspicion::default(),
             began: now,
             founds_until: Time::default(),
             shown: None,
@@ -165,6 +173,7 @@ impl Standby {
             outliver: None,
             origins: Origins::default(),
             needs_sound_witness: false,
+            needs_most_sound: false,
             fewest_witnesses: 0,
             store_delay: None,
             other_copies: None,
@@ -202,24 +211,89 @@ impl Standby {
         self.judge.is_without_store = true;
     }
 
+    /// The same, for one that has not waited to see whether the store has failed.
+    pub fn leave_late_store(&mut self) {
+        (self.judge.is_without_store, self.needs_most_sound) = (true, true);
+    }
+
+    /// Forgets what it has made of the store in memory.
+    pub fn return_to_store(&mut self, now: Time) {
+        let (began, suspicion) = (self.began, self.suspicion);
+        *self = Standby { began, suspicion, ..Standby::new(now, self.cluster) };
+    }
+
     pub fn next_deadline(&self) -> Time {
-        self.ask_at
+        let begins = self.suspicion.begins().filter(|_| matches!(self.step, Step::Watch));
+        begins.map_or(self.ask_at, |(at, _)| self.ask_at.min(at))
     }
 
     pub fn handle_resigned(&mut self, now: Time, last: Revision) {
         (self.resigned_at, self.ask_at, self.defers_until) = (Some(last), now, now);
+        self.handle_vacancy(now);
+    }
+
+    pub fn handle_vacancy(&mut self, now: Time) {
+        self.suspicion.handle_vacancy(now);
+    }
+
+    /// `None` while it takes over ahead of the rest.
+    pub fn rank(&self, now: Time, config: &CoordinatorConfig) -> Option<usize> {
+        (now >= self.precedes_until).then_some(config.rank)
+    }
+
+    pub fn suspects(&self, now: Time) -> bool {
+        self.suspicion.holds(now)
+    }
+
+    pub fn hears_leader(&self, now: Time) -> bool {
+        self.suspicion.begins().is_some() && !self.suspects(now)
+    }
+
+    /// When it will suspect the leader, or began to.
+    pub fn suspects_from(&self) -> Option<(Time, Timing)> {
+        self.suspicion.begins()
+    }
+
+    fn has_term(&self) -> bool {
+        self.claim.as_ref().is_some_and(Claim::has_term)
+    }
+
+    /// A claim that has a term has deposed whoever sent it.
+    pub fn handle_heartbeat(&mut self, now: Time, timing: Timing, timeout: Duration) {
+        if !self.has_term() {
+            if self.suspects(now) {
+                self.call_off_claim(now);
+            }
+            self.suspicion.handle_heartbeat(now, timing, timeout);
+        }
+    }
+
+    /// A witness has been granted a lease that it asked for so long `ago`.
+    pub fn handle_grant(&mut self, now: Time, ago: Duration) {
+        if self.claim.is_some() && !self.has_term() && self.suspicion.handle_grant(now, ago) {
+            reached("coordinator: calls off a claim, since a leader grants leases");
+            self.call_off_claim(now);
+        }
+    }
+
+    fn call_off_claim(&mut self, now: Time) {
+        if matches!(self.step, Step::Check(_)) {
+            (self.claim, self.step) = (None, Step::Watch);
+            self.shown.iter_mut().for_each(|(_, since)| *since = now);
+            self.excuse = IS_A_STANDBY.to_owned();
+        }
     }
 
     /// A leader says that its swaps succeed. That is news only if this store has stopped showing them.
-    pub fn handle_heartbeat(&mut self, now: Time) {
-        if self.shown.is_none_or(|(_, since)| now - since > TIMEOUT / 2) {
-            self.defers_until = now + 2 * TIMEOUT;
+    pub fn defer_to_leader(&mut self, now: Time) {
+        if self.shown.is_none_or(|(_, since)| now - since > QUIET_STORE / 2) {
+            self.defers_until = now + 2 * QUIET_STORE;
         }
     }
 
     /// Whether its store works, and shows another coordinator at work.
     pub fn sees_leader(&self, now: Time) -> bool {
-        self.has_seen_leader && self.shown.is_some_and(|(_, since)| now - since < TIMEOUT)
+        self.has_seen_leader && self.shown.is_some_and(|(_, since)| now - since < QUIET_STORE)
     }
 
     /// Gives it once, and only if the store is in use. A copy of a cluster must not call the original.
@@ -276,7 +350,7 @@ impl Standby {
     /// It has just been deposed. If the store has split, it may never show by whom.
     pub fn await_successor(&mut self, now: Time, config: &CoordinatorConfig) {
         if config.is_store_shared {
-            self.defers_until = self.defers_until.max(now + TIMEOUT);
+            self.defers_until = self.defers_until.max(now + QUIET_STORE);
         }
     }
 
@@ -405,7 +479,10 @@ impl Standby {
         let (claim, rivals) = (self.claim.as_mut()?, &mut self.rivals);
         let is_outranked = claim.has_term() && rivals.promised > claim.witnesses.term();
         let is_vouched_for = matches!(self.step, Step::Check(_)) && claim.is_vouched_for();
-        claim.lacks_sound_witness = is_vouched_for && claim.have_all_restarted();
+        let needs_most =
+            self.needs_most_sound && !planted("one sound witness does for a late store");
+        claim.lacks_sound_witness = is_vouched_for
+            && (claim.have_all_restarted() || (needs_most && !claim.are_most_sound()));
         let mut groups = claim.draft.iter().flat_map(|it| it.record.marking.groups());
         let has_too_few = groups.any(|group| group.len() < self.fewest_witnesses);
         drop(groups);
@@ -418,7 +495,7 @@ impl Standby {
         let stored = claim.draft.as_ref().map_or(Term::default(), |it| it.record.marking.term);
         if config.is_store_shared && (is_outranked || rivals.promised > rivals.settled.max(stored))
         {
-            let timeout = TIMEOUT + TIMEOUT_PER_RANK * config.rank as u32;
+            let timeout = QUIET_STORE + QUIET_STORE_PER_RANK * config.rank as u32;
             rivals.until = now + timeout * (1 << rivals.count.min(MAX_SETBACKS));
             (rivals.count, rivals.settled) = (rivals.count + 1, rivals.promised);
         }
@@ -427,7 +504,7 @@ impl Standby {
         } else if claim.has_term() {
             self.step = Step::Claim;
             return Some(StoreRequest::Swap(claim.seal()));
-        } else if now >= rivals.until.max(self.defers_until) {
+        } else if now >= rivals.until && (now >= self.defers_until || self.suspicion.holds(now)) {
             let number = rivals.promised.max(stored).number + 1;
             let term = Term { number, id: config.term_id(now) };
             (rivals.promised, rivals.settled) = (term, term);
@@ -451,7 +528,7 @@ impl Standby {
         let rivals = &mut self.rivals;
         if term >= rivals.promised {
             (rivals.promised, rivals.settled) = (term, term);
-            let timeout = TIMEOUT + TIMEOUT_PER_RANK * config.rank as u32;
+            let timeout = QUIET_STORE + QUIET_STORE_PER_RANK * config.rank as u32;
             rivals.until = rivals.until.max(now + timeout);
         }
     }
@@ -474,6 +551,13 @@ impl Standby {
         config: &CoordinatorConfig,
         joins: impl Iterator<Item = &'a Join>,
     ) -> Option<StoreRequest> {
+        if !self.has_term() {
+            self.suspicion.expire(now);
+        }
+        if matches!(self.step, Step::Watch) && self.suspects(now) {
+            reached("coordinator: suspects the leader");
+            (self.step, self.ask_at) = (Step::Read, now);
+        }
         let stuck = self.claim.as_ref().filter(|_| config.settings.copies == 1);
         if let Some(note) = self.judge.swap.take().or_else(|| stuck?.save_draft(now)) {
             (self.claim, self.step, self.has_asked) = (None, Step::Note(note.next), true);
@@ -526,6 +610,9 @@ impl Standby {
                 } else if self.is_elsewhere {
                     tracing::info!("the cluster has new addresses, and has forgotten the old ones");
                 }
+                if claim.mends_store && !self.judge.is_without_store {
+                    log_store_written_again();
+                }
                 if claim.draft.as_ref().is_some_and(|it| it.has_new_key) {
                     tracing::warn!(
                         "neither the peer secret nor a former one opens the key for tokens, so there is a \
@@ -548,7 +635,8 @@ impl Standby {
             }
             (step, StoreReply::Contents(contents)) => {
                 self.note_revision(now, contents.revision);
-                let is_quiet = matches!(step, Step::Check(at) if at == contents.revision);
+                let is_quiet = matches!(step, Step::Check(at) if at == contents.revision)
+                    || self.suspects(now);
                 let draft = match self.consider(now, config, &contents, is_quiet)? {
                     Plan::Wait => return Ok(()),
                     Plan::Search => None,
@@ -572,15 +660,15 @@ impl Standby {
                 self.explain_claim(now);
             }
             (_, StoreReply::Revision(revision)) => {
-                let for_rank = TIMEOUT_PER_RANK * config.rank as u32;
+                let for_rank = QUIET_STORE_PER_RANK * config.rank as u32;
                 let timeout = if self.resigned_at == Some(revision) {
                     Duration::ZERO
                 } else if now < self.precedes_until {
-                    (TIMEOUT + for_rank) / 2
+                    (QUIET_STORE + for_rank) / 2
                 } else {
                     // The leader's writes take longer than this read, and so would a successor's.
                     let for_store = self.store_delay.unwrap_or_default() * 2;
-                    TIMEOUT * (1 << setbacks.at(now)) + for_rank + for_store
+                    QUIET_STORE * (1 << setbacks.at(now)) + for_rank + for_store
                 };
                 let due = self.note_revision(now, revision) + timeout;
                 self.step = if now < due { Step::Watch } else { Step::Check(revision) };

@@ -269,7 +269,7 @@ fn refusal_beside(
     let (first, link) = (read(&mut standby, Time::default()), Links::default().accept());
     standby.handle_verdict(Time::default(), &config, (&witness, link), verdict);
     standby.handle_verdict(Time::default(), &config, (&join, link), own);
-    let refusal = first.and_then(|()| read(&mut standby, Time::default() + 2 * TIMEOUT)).err();
+    let refusal = first.and_then(|()| read(&mut standby, Time::default() + 2 * QUIET_STORE)).err();
     refusal.or_else(|| standby.claim.unwrap().draft.is_none().then_some(standby.excuse))
 }
 
@@ -364,7 +364,7 @@ fn is_held_back(mut record: Contents, mut store: Contents, rounds: &[&[Disk]]) -
     let (config, mut time) = (config(), Time::default());
     let mut standby = Standby::new(time, Some(decoded.view.cluster));
     let mut read = |standby: &mut Standby| {
-        time = time + TIMEOUT;
+        time = time + QUIET_STORE;
         let reply = store.call(standby.poll_store(time, &config, [].into_iter()).unwrap());
         let now = Now { time, ..Now::default() };
         standby.handle_store(now, &config, Setbacks::default(), reply).unwrap();

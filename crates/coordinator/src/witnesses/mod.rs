@@ -453,11 +453,19 @@ impl Witnesses {
         group.len() > 1 + usize::from(self.has_one_copy && group.is_disjoint(&self.drained))
     }
 
-    /// Whether a witness has reported that has run since it last accepted a record.
+    /// Whether the node has reported, and has run since it last accepted a record.
+    fn is_sound(&self, node: NodeId) -> bool {
+        let peers = self.nodes.get(&node).into_iter().flat_map(|it| it.peers.values());
+        peers.filter_map(|peer| peer.report).any(|(.., was_suspect)| !was_suspect)
+    }
+
     pub fn is_any_sound(&self, marking: &Marking) -> bool {
-        let witnesses = marking.audience().filter_map(|node| self.nodes.get(&node));
-        let mut reports = witnesses.flat_map(|it| it.peers.values()).filter_map(|peer| peer.report);
-        reports.any(|(.., was_suspect)| !was_suspect)
+        marking.audience().any(|node| self.is_sound(node))
+    }
+
+    pub fn are_most_sound(&self, marking: &Marking) -> bool {
+        let sound = |group: &Nodes| group.iter().filter(|&&node| self.is_sound(node)).count();
+        marking.groups().all(|group| sound(group) >= quorum::needed(group.len()))
     }
 
     /// For a leader, which checks only to clear suspects.

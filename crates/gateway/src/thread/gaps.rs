@@ -17,8 +17,6 @@ use tidemark_dpr::{Now, Time};
 
 use super::tag::Tag;
 
-/// A view is confirmed only a few times a second, however short the lease.
-const MIN_LEASE: Duration = Duration::from_millis(600);
 /// From when a gap is noticed until the gateway is out of touch. A standby leads well within that.
 const LEASES_TO_CONFIRM: u32 = 4;
 /// TCP's longest pause between two attempts.
@@ -101,6 +99,7 @@ impl Gaps {
 }
 
 #[inline]
+/// A view is confirmed only a few times a second, however short the lease.
 fn lease(core: &Core<Tag>) -> Option<Duration> {
-    Some(core.view()?.settings.lease.max(MIN_LEASE))
+    Some(core.view()?.settings.grace())
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use tidemark_dpr::Time;
 use tidemark_proto::channels::{Arrival, Channels, Role};
 use tidemark_proto::{
-    Class, CoordinatorToNode, Event, Frames, Link, Links, NodeToCoordinator, Probe, Trust,
+    Class, CoordinatorToNode, Event, Frames, Link, Links, NodeToCoordinator, Probe, Settings, Trust,
 };
 
 use self::line::Line;
@@ -87,7 +87,7 @@ impl Relay {
         }
         self.channels.send(&mut self.links);
         if now >= self.probe_at {
-            self.probe_at = now + self.lease / SIGNS_PER_LEASE;
+            self.probe_at = now + Settings::grace_of(self.lease) / SIGNS_PER_LEASE;
             self.review_probes();
         }
     }

@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::Time;
+use tidemark_proto::Settings;
 
 /// A grant takes two round trips: the worker's own, and the leader's to its witnesses.
 const SLOW_ECHO_SHARE_OF_LEASE: u32 = 3;
@@ -17,8 +18,8 @@ const SLOW_ECHO_SHARE_OF_LEASE: u32 = 3;
 const MAX_REROUTES: u32 = 2;
 /// A grant is in time if this part of its lease is left. The next is then due before that runs out.
 const TIMELY_SHARE_OF_LEASE: u32 = 5;
-/// For how many leases every echo must have been slow. Echoes that one stall held up arrive together.
-const SLOW_FOR_LEASES: u32 = 2;
+/// For how many graces every echo must have been slow. Echoes that one stall held up arrive together.
+const SLOW_FOR_GRACES: u32 = 2;
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 
 /// What has happened since a grant last came in time.
@@ -38,8 +39,8 @@ pub(super) struct Lag {
 
 impl Lag {
     /// How long a link may bring no answer. It grows, since the next link may be just as slow.
-    pub fn timeout(&self, lease: Duration) -> Duration {
-        lease / 2 * (1 << self.replaced.min(MAX_TIMEOUT_DOUBLINGS))
+    pub fn timeout(&self, grace: Duration) -> Duration {
+        grace / 2 * (1 << self.replaced.min(MAX_TIMEOUT_DOUBLINGS))
     }
 
     pub fn note_replaced(&mut self) {
@@ -60,8 +61,8 @@ impl Lag {
         }
     }
 
-    pub fn lacks_lease(&self, lease: Duration) -> bool {
-        self.useless.is_some_and(|(first, last)| last - first >= lease * SLOW_FOR_LEASES)
+    pub fn lacks_lease(&self, grace: Duration) -> bool {
+        self.useless.is_some_and(|(first, last)| last - first >= grace * SLOW_FOR_GRACES)
     }
 
     pub fn wants_echoes(&self) -> bool {
@@ -82,7 +83,9 @@ impl Lag {
             return false;
         }
         self.slow = Some((self.slow.map_or(now, |(first, _)| first), now));
-        let reroutes = has_relays && self.is_run_long(lease) && self.rerouted < MAX_REROUTES;
+        let reroutes = has_relays
+            && self.is_run_long(Settings::grace_of(lease))
+            && self.rerouted < MAX_REROUTES;
         if reroutes {
             (self.slow, self.rerouted) = (None, self.rerouted + 1);
         }
@@ -90,15 +93,15 @@ impl Lag {
     }
 
     /// True from the first slow link on. If most workers say so, the fault is the leader's.
-    pub fn is_slow(&self, lease: Duration) -> bool {
-        self.rerouted > 0 || self.is_run_long(lease)
+    pub fn is_slow(&self, grace: Duration) -> bool {
+        self.rerouted > 0 || self.is_run_long(grace)
     }
 
-    pub fn is_rerouting(&self, lease: Duration) -> bool {
-        self.rerouted > 0 && !self.is_run_long(lease)
+    pub fn is_rerouting(&self, grace: Duration) -> bool {
+        self.rerouted > 0 && !self.is_run_long(grace)
     }
 
-    fn is_run_long(&self, lease: Duration) -> bool {
-        self.slow.is_some_and(|(first, last)| last - first >= lease * SLOW_FOR_LEASES)
+    fn is_run_long(&self, grace: Duration) -> bool {
+        self.slow.is_some_and(|(first, last)| last - first >= grace * SLOW_FOR_GRACES)
     }
 }

@@ -23,6 +23,10 @@ pub(super) struct Lease {
     through: WallTime,
     /// The number of each renewal that a grant could still answer in time, and when it was sent.
     asked: VecDeque<(u64, Now)>,
+    /// When the newest renewal that has been granted was sent.
+    pub granted: Option<Time>,
+    /// The longest from that to the next grant, since this was last taken.
+    pub renewal_took: Duration,
 }
 
 fn wall_after(wall: WallTime, length: Duration) -> WallTime {
@@ -48,7 +52,9 @@ impl Lease {
         self.asked.push_back((number, now));
     }
 
-    pub fn handle_grant(&mut self, renewal: RenewalRequest, length: Duration) {
+    pub fn handle_grant(&mut self, now: Time, renewal: RenewalRequest, length: Duration) {
+        self.renewal_took = self.renewal_took.max(now - self.granted.unwrap_or(now));
+        self.granted = self.granted.max(Some(renewal.sent));
         self.until = self.until.max(renewal.sent + length);
         while let Some(&(number, sent)) = self.asked.front()
             && number <= renewal.number

@@ -18,8 +18,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, Now, Time};
 use tidemark_proto::{
-    Class, CoordinatorToNode, Feed, Link, Links, NodeToCoordinator, ProgressReport, RenewalRequest,
-    Revision, ShardReport, View,
+    Ask, Class, CoordinatorToNode, Feed, Link, Links, NodeToCoordinator, ProgressReport,
+    RenewalRequest, Revision, Settings, ShardReport, Show, Term, View,
 };
 
 use self::lag::Lag;
@@ -30,9 +30,6 @@ use self::schedule::Schedule;
 
 /// Several renewals in a row can be late before a lease lapses.
 const RENEWALS_PER_LEASE: u32 = 6;
-/// A longer lease is renewed as often as one of this length. Each grant also confirms the clients'
-/// feeds, and their timeouts do not grow with the lease.
-const MAX_PACING_LEASE: Duration = Duration::from_millis(1200);
 /// The event loop comes round at least every 100 ms, unless it is held up.
 const HELD_UP_AFTER: Duration = Duration::from_millis(250);
 /// How long a new worker that one coordinator calls foreign waits for another to take it.
@@ -199,7 +196,7 @@ impl Uplink {
         has_news: bool,
     ) -> Option<RenewalRequest> {
         let (now, is_urgent) = (clocks.time, self.is_renewal_wanted);
-        let pace = lease.min(MAX_PACING_LEASE);
+        let pace = lease.min(Settings::MAX_PACING_LEASE);
         let early = if has_news { pace / EARLY_RENEWAL_SHARE_OF_LEASE } else { Duration::ZERO };
         if now + early < self.renewal_at && (!is_urgent || self.is_urgent_renewal_out) {
             return None;
@@ -348,7 +345,7 @@ impl Uplink {
     /// notice. So one that brings no answers is replaced while there is still time to use the next.
     fn leave_silent_leader(&mut self, now: Time, view: Option<&View>, links: &mut Links) {
         let Some((leader, view)) = self.leader.zip(view) else { return };
-        let timeout = self.lag.timeout(view.settings.lease);
+        let timeout = self.lag.timeout(view.settings.grace());
         if now - self.unanswered_since.unwrap_or(now) > timeout {
             self.lag.note_replaced();
             reached("worker: replaces a silent link to the leader");
@@ -392,7 +389,11 @@ impl Uplink {
                 self.route_of(link).into_iter().for_each(Route::handle_relaying)
             }
             CoordinatorToNode::Echo(sent) => self.handle_echo(now, link, sent, view, links),
-            CoordinatorToNode::Show(_) => {
+            CoordinatorToNode::Show(Show { term, ref ask, .. }) => {
+                let is_before_claim = term == Term::default() && matches!(ask, Ask::Report { .. });
+                if let Some(sent) = self.lease.granted.filter(|_| is_before_claim) {
+                    links.send(link, &NodeToCoordinator::Granted(now - sent));
+                }
                 self.route_of(link).into_iter().for_each(|route| route.handle_show(now));
                 return Some(message);
             }
@@ -484,7 +485,7 @@ impl Uplink {
     }
 
     fn handle_grant(&mut self, now: Time, renewal: RenewalRequest, lease: Duration) {
-        self.lease.handle_grant(renewal, lease);
+        self.lease.handle_grant(now, renewal, lease);
         self.unanswered_since = None;
         self.lag.handle_grant(now, now - renewal.sent, lease);
         self.is_urgent_renewal_out &= renewal.number + 1 < self.next_renewal;
@@ -510,6 +511,7 @@ impl Uplink {
         if !has_news && renewal.is_none() {
             return None;
         }
+        let grace = view.settings.grace();
         let message = ProgressReport {
             worldline: view.frontier.worldline,
             revision: view.revision,
@@ -517,9 +519,10 @@ impl Uplink {
             highest: progress.highest,
             is_flushed,
             reports: self.schedule.take_reports(progress.highest, is_flushed),
-            is_link_slow: self.lag.is_slow(lease),
-            is_rerouting: self.lag.is_rerouting(lease),
-            lacks_lease: self.lag.lacks_lease(lease),
+            is_link_slow: self.lag.is_slow(grace),
+            is_rerouting: self.lag.is_rerouting(grace),
+            lacks_lease: self.lag.lacks_lease(grace),
+            renewal_took: std::mem::take(&mut self.lease.renewal_took),
             ..ProgressReport::default()
         };
         Some((message, self.schedule.poll_states(now.time)))

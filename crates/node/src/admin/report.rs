@@ -10,7 +10,7 @@ use hyper::{Request, header};
 use serde_json::{Value, json};
 use tidemark_dpr::{NodeId, ShardId};
 use tidemark_proto::{
-    ChainCounts, ClusterStatus, Mirroring, ShardStatus, WorkerId, WorkerMemory, Zone,
+    ChainCounts, CloseCall, ClusterStatus, Mirroring, ShardStatus, WorkerId, WorkerMemory, Zone,
 };
 use tidemark_runtime::Clock;
 
@@ -217,6 +217,8 @@ impl Report {
             },
             "workers_without_mirror": status.map(ClusterStatus::unmirrored_workers).unwrap_or_default(),
             "last_rollback_sessions": status.map_or(0, ClusterStatus::last_rollback_sessions),
+            "lease_ms": status.map(|status| status.settings.lease.as_millis() as u64),
+            "close_calls": status.iter().flat_map(|it| it.close_calls()).map(close_call_json).collect::<Value>(),
             "problems": self.problems,
             "processes": self.processes.iter().filter(|p| p.node.is_some()).map(process).collect::<Value>(),
             // `up` itself belongs to no node, and nothing restarts it.
@@ -224,6 +226,11 @@ impl Report {
             "shards": self.shards().iter().map(shard_json).collect::<Value>(),
         })
     }
+}
+
+fn close_call_json((node, call): (NodeId, CloseCall)) -> Value {
+    let [silence, renewal] = [call.silence, call.renewal].map(|it| it.as_millis() as u64);
+    json!({ "node": node, "silence_ms": silence, "renewal_ms": renewal })
 }
 
 fn shard_json(shard: &ShardStatus) -> Value {

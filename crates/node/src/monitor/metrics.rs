@@ -1,6 +1,7 @@
 //! The metrics' names and meanings. deploy/alerts.yml depends on them.
 
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -8,9 +9,10 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
+use tidemark_dpr::NodeId;
 use tidemark_proto::{
-    ChainCounts, ClusterStatus, Latencies, Readings, ShardState, ShardStatus, WorkerMemory,
-    WorkerStatus,
+    ChainCounts, CloseCall, ClusterStatus, Latencies, Readings, ShardState, ShardStatus,
+    WorkerMemory, WorkerStatus,
 };
 use tidemark_runtime::Clock;
 
@@ -34,6 +36,7 @@ pub fn render(processes: &[Process], report: Option<&Report>) -> String {
     if let Some(status) = status {
         cluster(registry, status, report.is_some_and(Report::is_healthy));
         memory(registry, &status.workers);
+        leases(registry, status);
         readings(registry, &status.readings);
         shards(registry, &status.shards);
         shard_states(registry, &status.shards);
@@ -80,6 +83,19 @@ fn memory(registry: &mut Registry, workers: &[WorkerStatus]) {
     gauge("worker_memory_bytes", "What counts toward its limit", |it| Some(it.used_bytes));
     gauge("worker_memory_limit_bytes", "Its share of max_memory, if set", |it| it.limit_bytes);
     gauge("worker_memory_full", "Whether it is at that limit", |it| Some(it.is_full.into()));
+}
+
+fn leases(registry: &mut Registry, status: &ClusterStatus) {
+    let lease = ConstGauge::new(status.settings.lease.as_secs_f64());
+    registry.register("lease_seconds", "The cluster's lease", lease);
+    let mut gauge = |name, help, read: fn(CloseCall) -> Duration| {
+        let row = |(node, call): (NodeId, _)| {
+            (vec![("node", node.to_string())], read(call).as_secs_f64())
+        };
+        gauges(registry, name, help, status.close_calls().into_iter().map(row));
+    };
+    gauge("node_longest_silence_seconds", "Beyond a lease, it is given up on", |it| it.silence);
+    gauge("node_longest_renewal_seconds", "Beyond a lease, its shards pause", |it| it.renewal);
 }
 
 fn readings(registry: &mut Registry, Readings { reply, execute, commit, .. }: &Readings) {

@@ -197,6 +197,7 @@ impl Cluster {
             let mut up = self.tidemark("up")?;
             up.args(flags.split(' ')).args(checkpoint_ms.map(|ms| format!("--checkpoint-ms={ms}")));
             up.args(checkpoint_ms.map(|ms| format!("--min-checkpoint-ms={ms}")));
+            up.args(self.shape.lease_ms.map(|ms| format!("--lease-ms={ms}")));
             up.args(self.shape.zones.map(|zones| format!("--zones={zones}")));
             up.args(self.shape.balance_above.map(|load| format!("--balance-above={load}")));
             up.args(self.shape.relay_above.map(|workers| format!("--relay-above={workers}")));

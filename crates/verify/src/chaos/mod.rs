@@ -136,6 +136,11 @@ struct Shape {
     copies: usize,
     #[arg(long, value_name = "MS")]
     checkpoint_ms: Option<u64>,
+    // With 100, leaders change within a lease, and any pause of a node is a failover
+    // (journal/850-a-leader-within-the-lease.md). It is off so that the cluster has the default of
+    // `up`. Set it after changing elections or failure detection.
+    #[arg(long, value_name = "MS")]
+    lease_ms: Option<u64>,
     // With 100, three runs had 58 to 150 migrations among their faults
     // (journal/28-bugs-found-on-real-processes.md). It is off so that the cluster has the default
     // of `up`, which the usual load is too light to reach. Set it after changing migrations.

@@ -91,7 +91,7 @@ pub struct Store {
     pub split: Option<(Host, Contents)>,
     /// Its contents before each of the last few changes, newest first.
     past: VecDeque<Contents>,
-    /// Whether it has gone back, and no coordinator has claimed it since.
+    /// Whether it has gone back, and no coordinator has written its record there since.
     is_old: bool,
 }
 
@@ -111,7 +111,7 @@ impl Store {
         {
             let is_founded = !self.contents.entries.is_empty();
             let puts = |entry: &str| swap.puts.iter().any(|(name, _)| name == entry);
-            if self.is_old && puts("term") {
+            if self.is_old && (puts("term") || puts("mark")) {
                 (self.is_old, self.past) = (false, VecDeque::new());
             } else if !self.is_old && is_founded && puts("mark") {
                 self.past.truncate(MAX_PAST_STORES - 1);

@@ -126,7 +126,7 @@ impl Shape {
             copies,
             max_loss: millis(&[100, 300, 1000], 1000),
             session_ttl: millis(&[2000, 86_400_000, 86_400_000, 86_400_000], 86_400_000),
-            lease: millis(&[200, 300, 600], 600),
+            lease: millis(&[100, 300, 600], 600),
         };
         let (op_timeout, evict) = (millis(&[150, 500, 2000], 5000), millis(&[0, 500, 4000], 4000));
         let is_forgetful = settings.session_ttl < Duration::from_secs(60);

@@ -64,6 +64,7 @@ mod scripts;
 mod sick_machines;
 mod stalled_disks;
 mod stops;
+mod takeovers;
 mod token_ages;
 mod two_hops;
 mod wrong_disks;

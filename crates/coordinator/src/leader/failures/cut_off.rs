@@ -61,9 +61,13 @@ impl CutOffs {
         self.is_leader_cut_off
     }
 
+    pub fn has_lost_probe(&self, node: NodeId) -> bool {
+        self.lost_probes.contains_key(&node)
+    }
+
     /// Counts the nodes that are cut off as sick.
     pub fn review(&mut self, cx: &mut Context, now: Time) {
-        let timeout = MIN_TIMEOUT.max(cx.view.settings.lease * TIMEOUT_LEASES);
+        let timeout = MIN_TIMEOUT.max(cx.view.settings.grace() * TIMEOUT_LEASES);
         self.review_hosts(cx, now, timeout);
         self.review_probes(cx, now, timeout);
         if self.is_leader_cut_off {
@@ -72,7 +76,7 @@ impl CutOffs {
     }
 
     fn review_probes(&mut self, cx: &mut Context, now: Time, timeout: Duration) {
-        let (lease, nodes) = (cx.view.settings.lease, &cx.view.layout.nodes);
+        let (lease, nodes) = (cx.view.settings.grace(), &cx.view.layout.nodes);
         let gap = now - std::mem::replace(&mut self.reviewed_at, now);
         let counts_pauses = planted("forget lost probes in a pause");
         let most = if counts_pauses { gap } else { lease / REVIEW_GAP_SHARE_OF_LEASE };

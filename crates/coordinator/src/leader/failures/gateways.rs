@@ -19,7 +19,7 @@ const MAX_PROBLEMS: usize = 16;
 
 /// How long a gateway's report, a probe or a trial write may take in a healthy cluster.
 pub fn check_timeout(cx: &Context) -> Duration {
-    MIN_TIMEOUT.max(cx.view.settings.lease * TIMEOUT_LEASES)
+    MIN_TIMEOUT.max(cx.view.settings.grace() * TIMEOUT_LEASES)
 }
 
 #[derive(Default)]

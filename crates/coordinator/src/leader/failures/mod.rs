@@ -247,7 +247,7 @@ fn stalled_shards(cx: &Context, now: Time) -> BTreeSet<ShardId> {
 fn awaits_dead_replica_host(cx: &Context, now: Time, shard: ShardId) -> bool {
     let Placement { owner, copies, .. } = cx.placement(shard);
     let mut others = copies.iter().filter(|&node| node != owner);
-    let is_new = now - cx.since < cx.view.settings.lease;
+    let is_new = now - cx.since < cx.view.settings.grace();
     let is_freed = |node| cx.roster.is_being_freed(now, cx.view.layout.worker_on(node, shard));
     others.any(|&node| is_new || is_freed(node))
 }

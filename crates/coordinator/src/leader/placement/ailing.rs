@@ -45,7 +45,7 @@ impl Ailments {
     /// With one copy there is nothing to carry on from if the owner's fails, and a stalled shard is
     /// evicted instead. So only the copies to which shards are moving are judged.
     pub fn review(&mut self, cx: &Context, now: Time) {
-        let (layout, lease) = (&cx.view.layout, cx.view.settings.lease);
+        let (layout, lease) = (&cx.view.layout, cx.view.settings.grace());
         self.forgive(now, lease);
         for (shard, heard) in ShardId::all(layout.shards.len()).zip(&cx.heard) {
             let is_up = |node| cx.roster.is_up(now, layout, layout.worker_on(node, shard));

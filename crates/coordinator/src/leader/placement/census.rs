@@ -101,7 +101,9 @@ impl Census {
             tally.is_going = record.is_draining
                 || workers.clone().any(|worker| cx.roster.silent_for(now, worker) > REBUILD_AFTER);
             tally.is_awaited = !tally.is_going
-                && workers.clone().all(|it| cx.roster.silent_for(now, it) > cx.view.settings.lease);
+                && workers
+                    .clone()
+                    .all(|it| cx.roster.silent_for(now, it) > cx.view.settings.grace());
             tally.is_unreachable =
                 workers.clone().any(|worker| complaints.is_unreachable(cx, worker));
             tally.is_avoided = complaints.is_avoided(node);

@@ -51,6 +51,7 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
         uninformed: Vec::new(),
         workers: workers
             .map(|worker| WorkerStatus {
+                close_call: Default::default(),
                 memory: None,
                 worker,
                 member,

@@ -103,6 +103,9 @@ fn the_last_coordinator_does_without_the_store_that_died_with_the_other_two() {
         })?;
         world.power_off(1);
         world.env.network.cuts.extend((0..9).map(|host| (host, STORE_HOST)));
+        // One that had heard the leader would not wait for the store to fail.
+        let last = world.processes().find(|it| (it.me.host, it.role) == (2, Role::Coordinator));
+        world.kill(last.unwrap().me.pid, true, Duration::from_millis(100));
         play(world, 20_000);
         if status(world).leader != NodeId(2) || !commits_steadily(world) {
             return Err("nothing commits, though seven of nine nodes are up".into());
@@ -271,7 +274,10 @@ fn it_does_the_same_if_the_store_is_slow_only_at_times() {
 fn leases_do_not_wait_for_a_store_that_hangs() {
     guards_against("leases wait for the store", |seed| {
         const GRANTS: &str = "coordinator: grants a lease";
-        let world = &mut three_nodes(seed);
+        let world = &mut cluster_with(seed, 3, 2, 3, |shape| {
+            (shape.max_think_us, shape.may_fall_back) = (400_000, false);
+        });
+        allow_rollbacks(world);
         world.env.store.stalled_until = world.env.now + Duration::from_secs(3);
         play(world, 500);
         let before = probe::times_reached(GRANTS);

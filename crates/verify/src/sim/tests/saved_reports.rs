@@ -186,6 +186,8 @@ fn the_cut_takes_each_shard_to_its_last_operation_and_no_further() {
         ends.dedup();
         assert_eq!(ends.len(), 16);
 
+        // A commit that was on its way to the store may have had empty numbers, which is no fault.
+        world.env.store.late.clear();
         // The shards of a node that is away stay where the rollback has left them.
         world.env.network.cuts.clear();
         (0..4).for_each(|host| world.boot(host));

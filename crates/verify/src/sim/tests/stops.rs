@@ -361,14 +361,21 @@ pub(super) fn cut_off_the_store(world: &mut World) {
 
 #[test]
 fn a_stop_just_after_the_shared_store_has_gone_costs_no_rollback() {
-    long_jobs::guards_against("a stop does not wait for a leader without the store", |seed| {
+    let story = |seed, has_leader: bool| {
         let world = &mut cluster(seed, 3, 2, 3);
         allow_rollbacks(world);
         cut_off_the_store(world);
+        let lost = world.processes().filter(|it| it.role == Role::Coordinator && !has_leader);
+        for pid in lost.map(|it| it.me.pid).collect::<Vec<_>>() {
+            world.kill(pid, true, Duration::from_millis(10));
+        }
         play(world, 200);
         stop_or_give_up(world, &[(0, 0), (1, 0), (2, 0)]);
         go_on(world, &[0, 1, 2], 0)
-    });
+    };
+    (0..3).try_for_each(|seed| story(seed, true)).unwrap();
+    let bug = "a stop does not wait for a leader without the store";
+    long_jobs::guards_against(bug, |seed| story(seed, false));
 }
 
 #[test]

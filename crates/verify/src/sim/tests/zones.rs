@@ -117,7 +117,7 @@ fn kept_out(world: &World) -> Vec<Host> {
     out.map(|it| it.worker.node.0.into()).collect()
 }
 
-/// A leader that has not given way after a while, as in D206, is paused until another has taken over.
+/// A leader that has not given way after a while is paused until another has taken over.
 pub(super) fn await_leader_outside(world: &mut World, sick: &[Host]) -> Outcome {
     let is_outside = |world: &World| !sick.contains(&leader(world));
     within(world, 15_000, "it has given way", is_outside).or_else(|_| {
@@ -130,15 +130,14 @@ pub(super) fn await_leader_outside(world: &mut World, sick: &[Host]) -> Outcome 
 }
 
 #[test]
-#[should_panic(expected = "open bug D206:")]
 fn a_leader_whose_zone_loses_large_packets_gives_way_though_every_report_is_small() {
-    for seed in 0..6 {
+    let story = |seed| {
         let world = &mut in_zones(3 * seed, 6, THREE_ZONES);
         let inside = narrow_the_leaders_uplink(world);
-        let outcome =
-            within(world, 20_000, "another zone leads", |world| !inside.contains(&leader(world)));
-        assert!(outcome.is_ok(), "open bug D206: {outcome:?}");
-    }
+        within(world, 20_000, "another zone leads", |world| !inside.contains(&leader(world)))
+    };
+    (0..6).try_for_each(story).unwrap();
+    guards_in_some_seed("a leader that can commit asks no standby", story);
 }
 
 /// The others cannot reach that zone's two machines, which seem to keep up with some logs.
@@ -187,7 +186,7 @@ fn a_leader_whose_zone_loses_large_packets_gives_way_though_every_machine_keeps_
     });
 }
 
-/// Its own worker times a relay in the same zone, and so finds nothing wrong. Whether it then gives way is D206.
+/// Its own worker times a relay in the same zone, and so finds nothing wrong.
 #[test]
 fn with_relays_a_leader_finds_that_its_zone_loses_large_packets_and_the_others_take_over() {
     guards_in_some_seed("probe only relays", |seed| {

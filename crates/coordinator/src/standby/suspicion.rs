@@ -1,0 +1,67 @@
+//! Whether the leader has gone, by its heartbeats and by the leases that it grants.
+//!
+//! A standby *suspects* a leader whose heartbeats have stopped, and claims without waiting for the store to go quiet.
+//! But the fault may be its own path to that leader. So each witness that it asks for a report says when it last got a
+//! lease, and a recent one calls the claim off before it has taken a term.
+
+use std::time::Duration;
+
+use tidemark_dpr::Time;
+
+use crate::timing::{QUIET_STORE, Timing};
+
+/// A claim that has taken no term by then is left to go by the store.
+const LASTS: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy)]
+struct Heartbeat {
+    at: Time,
+    next_by: Time,
+    timing: Timing,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Suspicion {
+    last: Option<Heartbeat>,
+    /// A lease that was asked for before this may be from a leader that is known to have gone.
+    vacant_since: Time,
+}
+
+impl Suspicion {
+    pub fn handle_heartbeat(&mut self, now: Time, timing: Timing, timeout: Duration) {
+        self.last = Some(Heartbeat { at: now, next_by: now + timeout, timing });
+    }
+
+    /// The leader has resigned, or was this coordinator.
+    pub fn handle_vacancy(&mut self, now: Time) {
+        self.vacant_since = now;
+        self.last.iter_mut().for_each(|last| last.next_by = now);
+    }
+
+    /// When it begins or began, and the timeouts of the leader's lease.
+    pub fn begins(&self) -> Option<(Time, Timing)> {
+        self.last.map(|last| (last.next_by, last.timing))
+    }
+
+    pub fn holds(&self, now: Time) -> bool {
+        self.last.is_some_and(|last| now >= last.next_by)
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.last.take_if(|last| now - last.next_by > LASTS);
+    }
+
+    /// Takes a worker's word that it was granted a lease which it asked for so long `ago`. Gives `true` if that shows
+    /// a leader at work. One that died may have granted some a little after its last heartbeat, so it asks again soon.
+    pub fn handle_grant(&mut self, now: Time, ago: Duration) -> bool {
+        let silence = self.last.map_or(QUIET_STORE, |last| QUIET_STORE.min(now - last.at));
+        let is_at_work = ago < (silence * 3 / 4).min(now - self.vacant_since);
+        if is_at_work {
+            self.last.take_if(|_| silence == QUIET_STORE);
+            self.last
+                .iter_mut()
+                .for_each(|last| last.next_by = last.next_by.max(now + silence / 4));
+        }
+        is_at_work
+    }
+}
