@@ -1,5 +1,9 @@
 //! The threads that run a worker's disk disk jobs. They start when there is work and end when there
 //! has been none, and the event loop never waits for a lock that they hold.
+//!
+//! A seal makes dozens of jobs at once. Only one thread is woken at a time, and it wakes the next once it
+//! runs. So threads join in as fast as those before them block on the disk, or cores come free. Hundreds
+//! that only waited for a core would leave the coordinator and the witnesses too small a share of it.
 
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -10,7 +14,7 @@ use std::{io, process};
 
 use mio::Waker;
 use tidemark_dpr::ShardId;
-use tidemark_worker::{DiskDone, DiskJob, DiskTask, Disks};
+use tidemark_worker::{DiskDone, DiskJob, DiskTask, Disks, Finished};
 
 const IDLE_FOR: Duration = Duration::from_secs(10);
 /// A busy thread ends too, after this long. The allocator keeps a page for each size of block that
@@ -42,15 +46,18 @@ struct Shared {
 struct Pool {
     disks: Disks,
     /// The last to finish is the first to be used again, so that the spare ones can end.
-    idle: Vec<(ThreadId, Sender<DiskJob>)>,
+    idle: Vec<(ThreadId, Sender<()>)>,
+    /// For whichever thread asks first.
+    next: Option<DiskJob>,
+    /// Whether a thread has been woken or started, and has not run yet.
+    is_waking: bool,
 }
 
 impl DiskThreads {
-    /// All of a worker's shards seal together, and waking a thread takes tens of microseconds. So
-    /// the event loop wakes one, which wakes the rest.
+    /// The event loop wakes only a thread that queues the tasks, and so never takes the pool's lock.
     pub fn start(disks: Disks, waker: Arc<Waker>) -> io::Result<DiskThreads> {
         let ((report, results), (tasks, batches)) = (channel(), channel::<Tasks>());
-        let pool = Mutex::new(Pool { disks, idle: Vec::new() });
+        let pool = Mutex::new(Pool { disks, idle: Vec::new(), next: None, is_waking: false });
         let shared = Arc::new(Shared { pool, results: report, event_loop: AWAKE.into(), waker });
         let threads = DiskThreads { tasks, results, shared: shared.clone() };
         thread::Builder::new().name("disks".to_owned()).spawn(move || {
@@ -60,7 +67,7 @@ impl DiskThreads {
                 for task in first.into_iter().chain(batches.try_iter().flatten()) {
                     pool.disks.handle_task(task);
                 }
-                shared.dispatch(pool);
+                shared.wake_one(pool);
             }
         })?;
         Ok(threads)
@@ -92,53 +99,71 @@ impl Shared {
         self.pool.lock().expect("no thread panics while it holds the pool")
     }
 
-    /// Starts every disk job that may start. Threads are woken after the lock is released.
-    fn dispatch(self: &Arc<Self>, mut pool: MutexGuard<'_, Pool>) {
-        let next = || Some((pool.disks.poll_disk_job()?, pool.idle.pop()));
-        let disk_jobs: Vec<_> = std::iter::from_fn(next).collect();
+    /// Has a thread come for the next job, unless one is on its way. It is woken after the lock is released.
+    fn wake_one(self: &Arc<Self>, mut pool: MutexGuard<'_, Pool>) {
+        if pool.is_waking {
+            return;
+        }
+        pool.next = pool.take_job();
+        if pool.next.is_none() {
+            return;
+        }
+        pool.is_waking = true;
+        let idle = pool.idle.pop();
         drop(pool);
-        for (disk_job, idle) in disk_jobs {
-            if let Some((_, thread)) = idle {
-                thread.send(disk_job).unwrap_or_else(|_| unreachable!("a claimed thread waits"));
-                continue;
+        if let Some((_, thread)) = idle {
+            return thread.send(()).unwrap_or_else(|_| unreachable!("a claimed thread waits"));
+        }
+        let (shared, builder) = (self.clone(), thread::Builder::new().name("disk".to_owned()));
+        if let Err(error) = builder.spawn(move || shared.serve()) {
+            tracing::error!("cannot start a disk thread: {error}; raise the limit on threads");
+            process::exit(1);
+        }
+    }
+
+    fn serve(self: Arc<Self>) {
+        let (me, (sender, calls)) = (thread::current().id(), channel());
+        let retire_at = Instant::now() + LIFETIME;
+        let mut finished: Option<(Finished, Duration)> = None;
+        loop {
+            let mut pool = self.pool();
+            let results = finished.take().map(|(it, took)| pool.disks.handle_finished(it, took));
+            pool.is_waking &= results.is_some();
+            let stays = results.is_none() || Instant::now() < retire_at;
+            // Sent under the lock, so that a shard's results keep their order. It cannot fail unless
+            // the event loop has ended.
+            let has_news =
+                results.is_some_and(|it| !it.is_empty() && self.results.send(it).is_ok());
+            let disk_job = stays.then(|| pool.take_job()).flatten();
+            pool.idle.extend((stays && disk_job.is_none()).then(|| (me, sender.clone())));
+            self.wake_one(pool);
+            if has_news && self.event_loop.swap(HAS_NEWS, Ordering::AcqRel) == ASLEEP {
+                let _ = self.waker.wake();
             }
-            let (shared, builder) = (self.clone(), thread::Builder::new().name("disk".to_owned()));
-            if let Err(error) = builder.spawn(move || shared.serve(disk_job)) {
-                tracing::error!("cannot start a disk thread: {error}; raise the limit on threads");
-                process::exit(1);
+            match disk_job {
+                Some(disk_job) => {
+                    let began = Instant::now();
+                    finished = Some((disk_job.run(), began.elapsed()));
+                }
+                None if stays && self.await_call(me, &calls) => {}
+                None => return,
             }
         }
     }
 
-    fn serve(self: Arc<Self>, mut disk_job: DiskJob) {
-        let (me, (sender, disk_jobs)) = (thread::current().id(), channel());
-        let retire_at = Instant::now() + LIFETIME;
-        loop {
-            let began = Instant::now();
-            let finished = disk_job.run();
-            let took = began.elapsed();
-            let mut pool = self.pool();
-            let results = pool.disks.handle_finished(finished, took);
-            // Sent under the lock, so that a shard's results keep their order. It cannot fail unless
-            // the event loop has ended.
-            let has_news = !results.is_empty() && self.results.send(results).is_ok();
-            let stays = Instant::now() < retire_at;
-            pool.idle.extend(stays.then(|| (me, sender.clone())));
-            self.dispatch(pool);
-            if has_news && self.event_loop.swap(HAS_NEWS, Ordering::AcqRel) == ASLEEP {
-                let _ = self.waker.wake();
+    /// Returns false once it has been idle for long, and nobody can call it any more.
+    fn await_call(&self, me: ThreadId, calls: &Receiver<()>) -> bool {
+        while calls.recv_timeout(IDLE_FOR).is_err() {
+            if self.pool().idle.extract_if(.., |(id, _)| *id == me).next().is_some() {
+                return false;
             }
-            if !stays {
-                return;
-            }
-            disk_job = loop {
-                if let Ok(next) = disk_jobs.recv_timeout(IDLE_FOR) {
-                    break next;
-                }
-                if self.pool().idle.extract_if(.., |(id, _)| *id == me).next().is_some() {
-                    return;
-                }
-            };
         }
+        true
+    }
+}
+
+impl Pool {
+    fn take_job(&mut self) -> Option<DiskJob> {
+        self.next.take().or_else(|| self.disks.poll_disk_job())
     }
 }
