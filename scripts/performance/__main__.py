@@ -15,6 +15,7 @@ import sys
 from pathlib import Path
 
 import cluster
+import commands
 import features
 import libraries
 import plot
@@ -61,7 +62,7 @@ OTHERS = [
     *(libraries.client, libraries.programs, libraries.python_and_typescript, features.features),
 ]
 PARTS = [machine, rates.sweep, rates.redis, rates.echo, rates.baseline, rates.peaks, rates.without, *OTHERS]
-PARTS += [recovery.stall, draw, everything]
+PARTS += [commands.commands, recovery.stall, draw, everything]
 
 
 def parse(word):
