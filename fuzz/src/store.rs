@@ -1,7 +1,7 @@
 //! Commands on a bare store.
 
 use tidemark_command::{Command, Reply, encode_command};
-use tidemark_store::{Changes, Hint, Limits, SnapshotCursor, Store};
+use tidemark_store::{Changes, Hint, Limits, Store};
 
 use crate::START;
 
@@ -49,7 +49,7 @@ pub fn assert_recoverable(commands: impl Iterator<Item = Vec<u8>>, knob: usize) 
         assert_eq!(replayed.digest(), store.digest());
         undos.push((undo, before));
     }
-    let (mut cursor, mut snapshot, mut loaded) = (SnapshotCursor::default(), vec![], Store::new(3));
+    let (mut cursor, mut snapshot, mut loaded) = (store.begin_snapshot(&Changes::default()), vec![], Store::new(3));
     while !store.snapshot_step(&mut cursor, &mut snapshot, 64) {}
     loaded.apply(&snapshot).unwrap();
     assert_eq!(loaded.digest(), store.digest());

@@ -28,7 +28,7 @@ const DATA: &str = "\
 sadd s1 1000000*m#; sadd s5 5000000*m#; sadd half 500000*m#; sadd small 128*member#
 sadd a 1000000^a; rpush l1 1000000*m#; rpush l5 5000000*m#; hset h1 1000000*f#,v#
 zadd z1 1000000*#.5,m#; zadd z5 2500000*#,m#; zadd z5 2500000*#,n#
-zadd tied 300000*0,a-long-common-prefix-#
+zadd tied 300000*0,a-long-common-prefix-#; zadd day 200000*#7,player:#7
 mset 1000000*k#,v; set big 60000000^x; 1000000@set t# v ex 1000
 sadd sparse 3000000*m#; srem sparse 2999000*m#
 1000000@xadd x * f# v; xgroup create x new 0; xgroup create x read 0; xreadgroup group read c streams x >
@@ -43,6 +43,7 @@ zadd z5 500000*#7,m#; mset 500000*n#,v; del 1000000*k#; del 1000000*t#; mget 100
 srem s5 1000000*m#; zrem z5 500000*m#; zmscore z5 1000000*m#; smismember small 1000000*member127
 sunion s1 half; sunion s5; sinter s1 s5; sdiff s5 s1; sunionstore new half; sunionstore new s1
 zunion 1 z1; zunion 2 tied tied; zunionstore new 1 tied; zunionstore new 1 z5; zinter 2 z1 z5
+zunionstore new 7 day day day day day day day; zunionstore new 2 z1 tied; copy z1 new; zintercard 2 z1 z5 limit 5
 zrangestore new z5 0 600000; zremrangebyrank z5 0 600000; zremrangebyrank z5 100 -1
 zpopmin z5 600000; ltrim l5 0 99; ltrim l5 2000000 -1; lpop l5 1000000; spop s5 500000
 linsert l1 before m500000 x; lrem l1 0 m500000; lrem l5 0 absent; lpos l5 absent
@@ -59,7 +60,7 @@ bitcount big; bitpos big 0; bitop xor new big big; 99999@pfadd new #; 99999@pfad
 spop s1 900000; spop s5 1000000; xautoclaim x read d 0 0 count 70000; xreadgroup group new c count 70000 streams x >
 zadd new 500000*7.4109846876186981626485318e-324,m; zadd new 500000*1.2345678901234567890123#,m
 99999@geoadd new 1e308 1e308 m; geopos geo 300000*m#
-99999@pfcount new; sort numbers; sort l1 alpha; georadius geo 1 2 999 km asc withcoord; lcs short short";
+99999@pfcount new; sort numbers; sort numbers limit 0 10; sort l1 alpha; georadius geo 1 2 999 km asc withcoord; lcs short short";
 
 /// Each is run for ever, with `s` a string of 8 MB and `t` a table of 100,000 numbers.
 const SCRIPTS: &str = "\

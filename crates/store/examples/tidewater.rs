@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidemark_command::{Command, encode_command};
 use tidemark_dpr::WallTime;
-use tidemark_store::{Changes, Limits, Loader, MAX_BATCH, SnapshotCursor, Store};
+use tidemark_store::{Changes, Limits, Loader, MAX_BATCH, Store};
 
 #[path = "../../cli/src/heap/allocator.rs"]
 mod allocator;
@@ -225,7 +225,8 @@ fn reload(snapshot: &[u8], log: &[Vec<u8>]) -> (Store, [Duration; 3]) {
 fn recover(worker: &mut Worker, players: &mut Players) {
     let (mut steps, mut snapshots) = (Vec::new(), vec![Vec::new(); SHARDS]);
     for ((store, _), snapshot) in worker.stores.iter().zip(&mut snapshots) {
-        let (mut cursor, mut step, mut done) = (SnapshotCursor::default(), Vec::new(), false);
+        let (mut cursor, mut step, mut done) =
+            (store.begin_snapshot(&Changes::default()), Vec::new(), false);
         while !done {
             let started = Instant::now();
             done = store.snapshot_step(&mut cursor, &mut step, 16 << 10);
@@ -251,7 +252,8 @@ fn recover(worker: &mut Worker, players: &mut Players) {
 
 /// The shard with the largest board, as after a kill: its snapshot, then two million moves.
 fn recover_big(worker: &mut Worker, players: &mut Players) {
-    let (mut cursor, mut snapshot) = (SnapshotCursor::default(), Vec::new());
+    let (mut cursor, mut snapshot) =
+        (worker.stores[0].0.begin_snapshot(&Changes::default()), Vec::new());
     worker.stores[0].0.snapshot_step(&mut cursor, &mut snapshot, usize::MAX);
     measure(worker, players, "zincrby-big");
     let (copy, [load, replay, sort]) = reload(&snapshot, &worker.logs[0]);

@@ -43,7 +43,9 @@ impl ChangedKeys {
         for displaced in &moved[self.moved..] {
             match displaced {
                 Displaced::Entry(entry) => self.insert(entry.key()),
-                Displaced::Name(names) => names.iter().for_each(|name| self.insert(name)),
+                Displaced::Name(place) => {
+                    [&place.get().from, &place.get().to].into_iter().for_each(|it| self.insert(it));
+                }
                 Displaced::Cells(key, _) => self.insert(key),
                 Displaced::Everything(_) => self.has_all = true,
             }

@@ -3,15 +3,13 @@
 use bumpalo::Bump;
 use tidemark_command::{Command, Database};
 use tidemark_dpr::cache::prefetch_bytes;
-use tidemark_dpr::probe::planted;
 
 use crate::changed_keys::ChangedKeys;
-use crate::data::Key;
+use crate::data::{Key, Kind, Scored};
 use crate::effect::{CompactWriter, Corrupt, Effect, Reader, Writer, check_effects};
-use crate::keyspace::{Displaced, Keyspace, Located, Past};
+use crate::keyspace::{Displaced, Keyspace, Located, Past, Renames};
 use crate::messages::Message;
 use crate::replay::Replay;
-use crate::snapshot;
 use crate::subscriptions::Audience;
 
 /// Freeing more than this many bytes of moved values is work for another thread.
@@ -221,20 +219,29 @@ impl Changes {
         previous
     }
 
-    /// Gives a collection the name of an absent key. It moves whole, and an undo moves it back. But
-    /// the redo has each of its cells, since "what that key holds" would not be idempotent.
-    /// Returns how many bytes that took.
-    pub(crate) fn rename(&mut self, keyspace: &mut Keyspace, from: Key, to: Key) -> usize {
+    /// The first rename that the redo has, and so all that follow it.
+    pub(crate) fn first_rename(&self) -> Option<Renames> {
+        self.undo.moved.iter().find_map(|displaced| match displaced {
+            Displaced::Name(place) => Some(place.clone()),
+            _ => None,
+        })
+    }
+
+    /// As [`Keyspace::fill_zset`], and returns how many bytes it has logged.
+    pub(crate) fn fill_zset(
+        &mut self,
+        keyspace: &mut Keyspace,
+        key: Key,
+        items: Vec<Scored>,
+    ) -> usize {
         let start = self.redo_len();
-        self.omitted_bytes += self.writer.write(&mut self.redo, to.name, Effect::Delete);
-        snapshot::describe(keyspace.table().get(from).expect("it exists"), |effect| {
-            self.effects += 1;
-            if !planted("log no cell of a renamed key") {
-                self.writer.write_for_same_key(&mut self.redo, effect);
-            }
-        });
-        self.omitted_bytes += self.writer.write(&mut self.redo, from.name, Effect::Delete);
-        keyspace.rename(from.name, to.name, &mut self.undo);
+        self.omitted_bytes += self.writer.write(&mut self.redo, key.name, Effect::Open(Kind::Zset));
+        for Scored { member, score } in &items {
+            let effect = Effect::Score(member.as_bytes(), Some(*score));
+            self.writer.write_for_same_key(&mut self.redo, effect);
+        }
+        self.effects += 1 + items.len() as u64;
+        keyspace.fill_zset(keyspace.locate(key), items, &mut self.undo);
         self.redo_len() - start
     }
 

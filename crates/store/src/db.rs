@@ -19,8 +19,8 @@ use crate::activity::Activity;
 use crate::changes::Changes;
 use crate::commands::{Interpreter, WRONG_TYPE};
 use crate::data::{
-    Collection, Deadline, Entry, Fields, Key, Kind, List, MemberKey, Packed, Scalar, Table, Timers,
-    Value, Zset,
+    Collection, Deadline, Entry, Fields, Key, Kind, List, MemberKey, Packed, Scalar, Scored, Table,
+    Timers, Value, Zset,
 };
 use crate::dice::Dice;
 use crate::effect::Effect;
@@ -416,14 +416,26 @@ impl<'s> Db<'s> {
 
     /// Gives a collection another name, in place of any key that has it.
     pub fn rename(&mut self, from: Key, to: Key) -> Result<(), Refusal> {
-        let entry = self.entry(from).expect("it exists");
-        let cells = entry.collection().map_or(0, Collection::len);
-        // Logging it passes every slot of a table, and writes no more than the value takes.
-        self.charge(cells * cost::VISIT + entry.memory_bytes())?;
         self.delete(to)?;
         self.rename_loans(from, to)?;
-        let bytes = self.changes.rename(self.keyspace, from, to);
-        self.charge(cost::EFFECT + 2 * cost::REORDER + 2 * bytes + to.name.len())
+        self.charge(2 * cost::REORDER + to.name.len())?;
+        self.write(from, Effect::Rename(to.name))
+    }
+
+    /// Makes an absent key a sorted set of these members, which are in order. That takes a fraction of
+    /// the time that adding each would.
+    pub fn fill_zset(&mut self, key: Key, items: Vec<Scored>) -> Result<(), Refusal> {
+        if items.is_empty() {
+            return Ok(());
+        }
+        let name_bytes: usize = items.iter().map(|it| it.member.as_bytes().len()).sum();
+        self.charge(cost::WRITE + items.len() * cost::FILL + 2 * name_bytes)?;
+        if self.may_grow {
+            self.expect_growth(items.len() * size_of::<Scored>())?;
+        }
+        items.iter().try_for_each(|item| self.cancel_lent_member(key, item.member.as_bytes()))?;
+        let logged_bytes = self.changes.fill_zset(self.keyspace, key, items);
+        self.charge(logged_bytes.saturating_sub(name_bytes) + 2 * key.name.len())
     }
 
     /// Every command that removes cells ends with this, for an empty collection is no key.
@@ -436,16 +448,17 @@ impl<'s> Db<'s> {
         if empty { self.write(key, Effect::Delete) } else { Ok(()) }
     }
 
-    /// Makes a collection anew from the cells given, with the same deadline. That is the cheap way
-    /// to remove most of a large one: see [`is_mostly_removed`].
-    pub fn rebuild<'e>(
+    /// Has `fill` make a collection anew, with the same deadline. That is the cheap way to remove most
+    /// of a large one: see [`is_mostly_removed`].
+    pub fn rebuild(
         &mut self,
         key: Key,
-        mut cells: impl ExactSizeIterator<Item = Effect<'e>>,
+        fill: impl FnOnce(&mut Self) -> Result<(), Refusal>,
     ) -> Result<(), Refusal> {
-        let deadline = self.deadline(key).filter(|_| cells.len() > 0);
+        let deadline = self.deadline(key);
         self.write(key, Effect::Delete)?;
-        cells.try_for_each(|cell| self.write(key, cell))?;
+        fill(self)?;
+        let deadline = deadline.filter(|_| self.exists(key));
         deadline.map_or(Ok(()), |at| self.write(key, Effect::Expire(Some(at))))
     }
 

@@ -2,7 +2,7 @@
 //!
 //! An effect assigns a value, and never computes one. So it needs no clock and no randomness, and
 //! applying it to a state that is already newer does no lasting harm, which is what lets a
-//! snapshot be taken while commands run.
+//! snapshot be taken while commands run. The exception is a rename, which a snapshot allows for.
 //!
 //! Encoded, it is an opcode, a key, and operands. The opcode's top bit says that the key is left
 //! out because it is the previous effect's. Every [`Writer`] starts by naming a key, so the
@@ -18,7 +18,9 @@ use thiserror::Error;
 use tidemark_command::{Database, varint};
 use tidemark_dpr::append::{append, append_first};
 
-use crate::data::{Deadline, Entry, Kind, MAX_STRING_BYTES, Packed, Scalar, Score, Value, same};
+use crate::data::{
+    Deadline, Entry, Index, Kind, MAX_STRING_BYTES, Packed, Scalar, Score, Value, same,
+};
 use crate::patterns::{Form, Patterns, Speller, omitted_bytes};
 
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +36,8 @@ pub enum Effect<'a> {
         bytes: &'a [u8],
     },
     Delete,
+    /// The key is absent, and this other one is as the key was.
+    Rename(&'a [u8]),
     /// The key holds a collection of this kind, if only an empty one.
     Open(Kind),
     Expire(Option<Deadline>),
@@ -46,8 +50,8 @@ pub enum Effect<'a> {
     Score(&'a [u8], Option<Score>),
     /// Whether a sorted set has lost members while it was too large for Redis to pack.
     WasLarge(bool),
-    /// A list has this element, or none, at an absolute index.
-    Element(i64, Option<&'a [u8]>),
+    /// A list has this element, or none, at an index.
+    Element(Index, Option<&'a [u8]>),
     /// One of the [cells](crate::data::Cells) of a stream has this value or is absent.
     Cell(&'a [u8], Option<&'a [u8]>),
     /// A stream has no cells from the first name up to the second, without it.
@@ -102,6 +106,10 @@ mod op {
     pub const NO_CELLS: u8 = 30;
     pub const SELECT: u8 = 31;
     pub const FIELD_DEADLINE: u8 = 32;
+    pub const RENAME: u8 = 33;
+    /// These two are for an index that is not whole.
+    pub const INNER_ELEMENT: u8 = 34;
+    pub const NO_INNER_ELEMENT: u8 = 35;
     /// An index follows, and then an effect in full. Its opcode and pattern now have that index.
     pub const DEFINE: u8 = 0x3F;
     /// Added to the index of a pattern, in place of an opcode. The key's digits follow.
@@ -153,8 +161,11 @@ impl<'a> Effect<'a> {
             Effect::Score(_, None) => op::NO_SCORE,
             Effect::WasLarge(true) => op::WAS_LARGE,
             Effect::WasLarge(false) => op::WAS_NOT_LARGE,
-            Effect::Element(_, Some(_)) => op::ELEMENT,
-            Effect::Element(_, None) => op::NO_ELEMENT,
+            Effect::Element(index, Some(_)) if index.fraction() == 0 => op::ELEMENT,
+            Effect::Element(index, None) if index.fraction() == 0 => op::NO_ELEMENT,
+            Effect::Element(_, Some(_)) => op::INNER_ELEMENT,
+            Effect::Element(_, None) => op::NO_INNER_ELEMENT,
+            Effect::Rename(_) => op::RENAME,
             Effect::Cell(_, Some(_)) => op::CELL,
             Effect::Cell(_, None) => op::NO_CELL,
             Effect::NoCells(..) => op::NO_CELLS,
@@ -205,7 +216,10 @@ impl<'a> Effect<'a> {
                 }
             }
             Effect::Element(index, element) => {
-                varint::put_signed(out, index);
+                varint::put_signed(out, index.whole());
+                if index.fraction() != 0 {
+                    varint::put(out, index.fraction().reverse_bits());
+                }
                 if let Some(element) = element {
                     varint::put_bytes(out, element);
                 }
@@ -216,6 +230,7 @@ impl<'a> Effect<'a> {
             Effect::NoCells(first, end) => {
                 [first, end].into_iter().for_each(|name| varint::put_bytes(out, name));
             }
+            Effect::Rename(to) => varint::put_bytes(out, to),
             Effect::Select(database) => out.push(database.number()),
             Effect::Delete
             | Effect::Open(_)
@@ -262,6 +277,11 @@ impl<'a> Effect<'a> {
             op::WAS_NOT_LARGE => Effect::WasLarge(false),
             op::ELEMENT => Effect::Element(take_index(input)?, Some(take_string(input)?)),
             op::NO_ELEMENT => Effect::Element(take_index(input)?, None),
+            op::INNER_ELEMENT => {
+                Effect::Element(take_inner_index(input)?, Some(take_string(input)?))
+            }
+            op::NO_INNER_ELEMENT => Effect::Element(take_inner_index(input)?, None),
+            op::RENAME => Effect::Rename(take_string(input)?),
             op::OPEN_STREAM => Effect::Open(Kind::Stream),
             op::CELL => Effect::Cell(take_string(input)?, Some(take_string(input)?)),
             op::NO_CELL => Effect::Cell(take_string(input)?, None),
@@ -290,8 +310,14 @@ fn take_deadline(input: &mut &[u8]) -> Option<Option<Deadline>> {
     Deadline::try_from(varint::take(input)?).ok().map(|at| (at > 0).then_some(at))
 }
 
-fn take_index(input: &mut &[u8]) -> Option<i64> {
-    varint::take_signed(input).filter(|index| index.unsigned_abs() < MAX_INDEX)
+fn take_index(input: &mut &[u8]) -> Option<Index> {
+    let whole = varint::take_signed(input).filter(|index| index.unsigned_abs() < MAX_INDEX)?;
+    Some(Index::new(whole, 0))
+}
+
+/// A fraction's bits are reversed, so that a half or a quarter takes one byte.
+fn take_inner_index(input: &mut &[u8]) -> Option<Index> {
+    Some(Index::new(take_index(input)?.whole(), varint::take(input)?.reverse_bits()))
 }
 
 /// Appends effects to one buffer.

@@ -9,17 +9,19 @@
 //! shard's numbered databases are set aside meanwhile, so they cost the others' commands nothing.
 
 mod parts;
+mod renames;
 
 use std::mem::swap;
 
 use tidemark_command::Database;
 use tidemark_dpr::probe::planted;
 
+pub use self::renames::{Rename, Renames};
 use crate::activity::Activity;
 use crate::changes::Forgotten;
 use crate::data::{
     Cells, Collection, Deadline, Entries, Entry, EntryMut, FieldTable, Key, Kind, MemberKey,
-    NODE_BYTES, Packed, Place, ROOT_BYTES, Region, Scalar, Score, Table, Timers, Value,
+    NODE_BYTES, Packed, Place, ROOT_BYTES, Region, Scalar, Score, Scored, Table, Timers, Value,
 };
 use crate::effect::Effect;
 use crate::limits::cost;
@@ -40,8 +42,8 @@ pub trait Past {
 
 pub enum Displaced {
     Entry(Entry),
-    /// A collection's old name, and its new one.
-    Name(Box<[Box<[u8]>; 2]>),
+    /// A collection's old name, which is at this place among the renames.
+    Name(Renames),
     /// A part of the stream at this key.
     Cells(Box<[u8]>, Box<Cells>),
     Everything(Box<Keyspace>),
@@ -51,7 +53,7 @@ impl Displaced {
     pub fn memory_bytes(&self) -> usize {
         match self {
             Displaced::Entry(entry) => entry.memory_bytes(),
-            Displaced::Name(names) => size_of_val(&**names) + names[0].len() + names[1].len(),
+            Displaced::Name(it) => size_of::<Rename>() + it.get().from.len() + it.get().to.len(),
             Displaced::Cells(key, cells) => key.len() + cells.memory_bytes(),
             Displaced::Everything(keyspace) => keyspace.memory_bytes(),
         }
@@ -79,6 +81,7 @@ pub struct Keyspace {
     unselected_bytes: usize,
     /// While it is one of several [`parts`], the region that all their databases share.
     shared_region: Option<Region>,
+    renames: Renames,
     pub observers: Observers,
     pub activity: Activity,
     /// What sorted sets, fields' deadlines and flushes have spent on changes, beyond the usual price.
@@ -102,6 +105,7 @@ impl Keyspace {
             unselected: Vec::new(),
             unselected_bytes: 0,
             shared_region,
+            renames: Renames::default(),
             observers: Observers::default(),
             activity: Activity::default(),
             unpaid_work: 0,
@@ -217,6 +221,7 @@ impl Keyspace {
             }
             Effect::Splice { len, offset, bytes } => self.splice(at, len, offset, bytes, past),
             Effect::Delete => self.delete(at, past),
+            Effect::Rename(to) => self.rename(at, to, past),
             Effect::Open(kind) => _ = self.open(at, kind, true, past),
             Effect::Expire(deadline) => self.expire(at, deadline, past),
             Effect::Field(kind, name, value) => self.field(at, kind, name, value, past),
@@ -267,22 +272,8 @@ impl Keyspace {
                 self.delete(self.locate(key), past);
                 self.adopt(key.hash, entry);
             }
-            Displaced::Name(names) => self.rename(&names[1], &names[0], past),
+            Displaced::Name(place) => self.undo_rename(place.get(), past),
         }
-    }
-
-    /// Moves a collection to a key that is absent.
-    pub fn rename(&mut self, from: &[u8], to: &[u8], past: &mut impl Past) {
-        let keys @ [old, new] = [from, to].map(|name| self.table().key(name));
-        for key in keys {
-            self.observers.note_change(self.id_of(key));
-        }
-        let place = self.table().place(old).expect("it exists");
-        let entry = self.entries.remove(place).expect("a collection is not pooled");
-        self.timers.change(old.hash, entry.timer(), None);
-        self.note_departure(old.hash, &entry);
-        self.adopt(new.hash, entry.renamed(new.tag(), to));
-        past.keep(Displaced::Name(Box::new([from.into(), to.into()])));
     }
 
     /// Adds a whole entry whose key is absent, and lists its deadlines.
@@ -469,6 +460,13 @@ impl Keyspace {
         self.entries.edit_zset(place, |zset| {
             run.iter().for_each(|&(member, score)| zset.assign_unsorted(member, score));
         });
+    }
+
+    /// Does for an absent key what an [`Effect::Score`] for each of these would. They are in order.
+    pub fn fill_zset(&mut self, at: Located, items: Vec<Scored>, past: &mut impl Past) {
+        self.apply(at, Effect::Open(Kind::Zset), past);
+        let place = self.table().place(at.key).expect("it has just been made");
+        self.entries.edit_zset(place, |zset| zset.fill(items));
     }
 
     pub fn sort(&mut self) {

@@ -61,6 +61,10 @@ pub(crate) mod cost {
     pub const NEXT_KEY: usize = 280;
     /// What an effect costs besides, if it changes a sorted set, a stream or the index of deadlines.
     pub const REORDER: usize = 250;
+    /// A member's share of a sorted set that is built whole, from members in order.
+    pub const FILL: usize = 70;
+    /// Passing a chunk of a list, on the way to a position.
+    pub const CHUNK: usize = 8;
     /// One step of matching a pattern.
     pub const MATCH_STEP: usize = 4;
 

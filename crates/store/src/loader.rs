@@ -1,13 +1,15 @@
 //! Building a store from a snapshot and redo, while nobody reads it yet.
 //!
 //! An effect is for one key, or for them all. So a load can be [split](Loader::split) by the keys' hashes,
-//! applied in parts on several threads, and joined.
+//! applied in parts on several threads, and joined. Only for a rename does one part wait for another.
+
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use bumpalo::Bump;
 use tidemark_command::Database;
 
 use crate::changes::Forgotten;
-use crate::data::{Key, Kind};
+use crate::data::{Entry, Key, Kind};
 use crate::effect::{Corrupt, Effect, Reader, Writer};
 use crate::keyspace::{Keyspace, NewScore};
 use crate::replay::Replay;
@@ -29,6 +31,28 @@ enum Step<'a> {
     Scores(usize),
 }
 
+/// One part's effects.
+pub(crate) struct Share {
+    effects: Vec<u8>,
+    /// Renames to or from another part, each with its place among the effects, and its key here.
+    crossings: Vec<(usize, Box<[u8]>, Crossing)>,
+}
+
+enum Crossing {
+    Out(SyncSender<Option<Entry>>),
+    In(Receiver<Option<Entry>>),
+}
+
+impl Share {
+    pub fn with_capacity(bytes: usize) -> Share {
+        Share { effects: Vec::with_capacity(bytes), crossings: Vec::new() }
+    }
+
+    fn cross(&mut self, name: &[u8], crossing: Crossing) {
+        self.crossings.push((self.effects.len(), name.into(), crossing));
+    }
+}
+
 impl Loader {
     /// The seed is as for [`Store::new`].
     pub fn new(seed: u64) -> Loader {
@@ -41,10 +65,12 @@ impl Loader {
     }
 
     /// Appends each effect to its key's part. Returns how many bytes of keys had been omitted.
-    pub(crate) fn split(seed: u64, bytes: &[u8], parts: &mut [Vec<u8>]) -> Result<u64, Corrupt> {
+    pub(crate) fn split(seed: u64, bytes: &[u8], parts: &mut [Share]) -> Result<u64, Corrupt> {
         let names = Bump::new();
         let mut reader = Reader::with_names(bytes, &names);
         let mut last: Option<(&[u8], usize)> = None;
+        let count = parts.len();
+        let part_of = |name| (Key::new(name, seed).top() as usize * count) >> 32;
         loop {
             let offset = reader.offset();
             let Some((name, effect)) = reader.next().transpose()? else {
@@ -53,19 +79,47 @@ impl Loader {
             match (effect, last) {
                 (Effect::Restore, _) => return Err(Corrupt { offset }),
                 (Effect::Clear | Effect::Select(_), _) => {
-                    parts.iter_mut().for_each(|part| Writer::default().write(part, &[], effect));
+                    for part in &mut *parts {
+                        Writer::default().write(&mut part.effects, &[], effect);
+                    }
+                    last = None;
+                }
+                (Effect::Rename(to), _) if part_of(name) != part_of(to) => {
+                    let (sender, receiver) = sync_channel(1);
+                    parts[part_of(name)].cross(name, Crossing::Out(sender));
+                    parts[part_of(to)].cross(to, Crossing::In(receiver));
                     last = None;
                 }
                 (_, Some((key, index))) if std::ptr::eq(key, name) => {
-                    Writer::continue_key(&mut parts[index], effect);
+                    Writer::continue_key(&mut parts[index].effects, effect);
                 }
                 _ => {
-                    let index = (Key::new(name, seed).top() as usize * parts.len()) >> 32;
-                    Writer::default().write(&mut parts[index], name, effect);
+                    let index = part_of(name);
+                    Writer::default().write(&mut parts[index].effects, name, effect);
                     last = Some((name, index));
                 }
             }
         }
+    }
+
+    /// Fails if another part has. Every part takes its shares in the log's order, so none waits for ever.
+    pub(crate) fn apply_share(&mut self, Share { effects, crossings }: Share) -> Option<()> {
+        let mut start = 0;
+        for (end, name, crossing) in crossings {
+            self.apply(&effects[std::mem::replace(&mut start, end)..end]).ok()?;
+            let (key, keyspace) = (self.keyspace.table().key(&name), &mut self.keyspace);
+            match crossing {
+                Crossing::Out(sender) => {
+                    sender.send(keyspace.take_whole(key, &mut Forgotten)).ok()?
+                }
+                Crossing::In(receiver) => {
+                    keyspace.apply(keyspace.locate(key), Effect::Delete, &mut Forgotten);
+                    let entry = receiver.recv().ok()?;
+                    entry.into_iter().for_each(|it| keyspace.put_whole(key, it, &mut Forgotten));
+                }
+            }
+        }
+        self.apply(&effects[start..]).ok()
     }
 
     /// Takes what [`Store::apply`] does, and frees at once whatever an effect displaces.

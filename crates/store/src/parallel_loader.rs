@@ -9,6 +9,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
 
 use crate::keyspace::Keyspace;
+use crate::loader::Share;
 use crate::{Loader, Store};
 
 const SMALL_LOAD_BYTES: usize = if cfg!(test) { 64 } else { 8 << 20 };
@@ -116,11 +117,11 @@ impl Threads {
     }
 }
 
-fn split(seed: u64, batches: Receiver<Batch>, outputs: &[SyncSender<Vec<u8>>]) -> Option<u64> {
+fn split(seed: u64, batches: Receiver<Batch>, outputs: &[SyncSender<Share>]) -> Option<u64> {
     let mut omitted_bytes = 0;
     for Batch { payloads, bytes } in batches {
         let mut shares: Vec<_> =
-            outputs.iter().map(|_| Vec::with_capacity(2 * bytes / outputs.len())).collect();
+            outputs.iter().map(|_| Share::with_capacity(2 * bytes / outputs.len())).collect();
         for payload in payloads {
             omitted_bytes += Loader::split(seed, &payload, &mut shares).ok()?;
         }
@@ -129,9 +130,9 @@ fn split(seed: u64, batches: Receiver<Batch>, outputs: &[SyncSender<Vec<u8>>]) -
     Some(omitted_bytes)
 }
 
-fn apply(mut loader: Loader, inbox: &[Receiver<Vec<u8>>]) -> Option<Keyspace> {
+fn apply(mut loader: Loader, inbox: &[Receiver<Share>]) -> Option<Keyspace> {
     let mut shares = inbox.iter().cycle().map_while(|splitter| splitter.recv().ok());
-    shares.try_for_each(|share| loader.apply(&share)).ok()?;
+    shares.try_for_each(|share| loader.apply_share(share))?;
     Some(loader.finish_part())
 }
 

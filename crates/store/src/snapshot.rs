@@ -1,12 +1,16 @@
 //! Fuzzy snapshots: a cursor writes out the live store as effects, a little at a time, while
 //! commands run in between. No moment's state is captured, yet the snapshot followed by all redo
-//! from before its first step to any point after its last is exactly the state at that point:
+//! from where it began to any point after its last is exactly the state at that point:
 //!
 //! - If that redo puts or deletes a key, or clears the store, then from there on replay repeats
 //!   the key's history from the same start, whatever the snapshot said.
 //! - Otherwise the key kept its kind throughout. Each of its cells, the deadline among them, is
 //!   either assigned by the redo, whose last word is right, or never changed, and the walks here
 //!   cannot miss a cell that stays put.
+//!
+//! A rename gives its new key what its old key holds at that point of the replay. So from a rename on, the
+//! walk leaves out both names, whose later history the redo has. If it has not yet written the collection, it
+//! follows that from name to name, and writes it last of all under the name that it had at first.
 //!
 //! A snapshot ends, because every walk is in an order that no write can change: keys, fields and
 //! members by the hash of their name, and a list or a stream in order, up to what was its end when
@@ -17,60 +21,104 @@
 //! back to a copy of its cursor from before any step that saw what was undone. An undo puts back the
 //! very tables that were displaced, so that cursor is still good.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
+
 use tidemark_command::{Database, slot_of};
+use tidemark_dpr::probe::{planted, reached};
 
-use crate::data::{Bucket, CellName, Collection, Entry, Key, Kind, Table, Walk};
+use crate::data::{Bucket, CellName, Collection, Entry, Index, Key, Kind, Table, Walk};
 use crate::effect::{Effect, Writer};
-use crate::keyspace::Keyspace;
+use crate::keyspace::{Keyspace, Rename, Renames};
 
-/// How far a snapshot has come. The default is the start.
-#[derive(Clone, Default)]
+/// How far a snapshot has come.
+#[derive(Clone)]
 pub struct SnapshotCursor {
     /// Databases are walked in the order of their numbers.
     database: Database,
     keys: Walk,
     /// Collections that the walk over keys has reached. It goes no further until they are written.
     reached: Vec<Reached>,
+    /// The first rename that it has not allowed for.
+    renames: Renames,
+    renamed: BTreeMap<Database, Renamed>,
 }
 
 #[derive(Clone)]
 struct Reached {
+    /// The name that it is written under.
     name: Box<[u8]>,
     hash: u64,
-    progress: Progress,
+    /// `None` until it is first looked at.
+    progress: Option<Progress>,
+}
+
+/// What renames have done to one database since the snapshot began.
+#[derive(Clone, Default)]
+struct Renamed {
+    /// Their old names and their new ones.
+    left_out: BTreeSet<Box<[u8]>>,
+    /// The collections that are still to be written, by their present names.
+    owed: BTreeMap<Box<[u8]>, Reached>,
 }
 
 impl SnapshotCursor {
+    pub(crate) fn new(renames: Renames) -> SnapshotCursor {
+        let (database, keys, reached, renamed) = Default::default();
+        SnapshotCursor { database, keys, reached, renames, renamed }
+    }
+
     pub(crate) fn step(&mut self, keyspace: &Keyspace, out: &mut Vec<u8>, budget: usize) -> bool {
-        let end = out.len().saturating_add(budget);
+        let (end, mut renames) = (out.len().saturating_add(budget), self.renames.clone());
+        renames.catch_up(|rename| self.allow_for(keyspace.table().key(&rename.from), rename));
+        self.renames = renames;
         loop {
             let from = |first| keyspace.databases().filter(move |(other, ..)| *other >= first);
             let (_, table, _) = from(self.database).min_by_key(|it| it.0).expect("none goes");
             let is_done = in_database(self.database, out, |out| self.walk(table, out, end));
             let next = from(self.database).map(|it| it.0).filter(|&it| it != self.database).min();
             match next.filter(|_| is_done) {
-                Some(database) => *self = SnapshotCursor { database, ..Default::default() },
-                None => return is_done,
+                Some(database) => (self.database, self.keys) = (database, Walk::default()),
+                None => return is_done && self.write_owed(keyspace, out, end),
             }
         }
     }
 
+    fn allow_for(&mut self, key: Key, &Rename { database, ref from, ref to, .. }: &Rename) {
+        let Renamed { left_out, owed } = self.renamed.entry(database).or_default();
+        let is_here = database == self.database;
+        let is_passed = database < self.database || (is_here && self.keys.has_passed(key));
+        let mut take_reached =
+            |name: &[u8]| self.reached.extract_if(.., |it| is_here && *it.name == *name).last();
+        take_reached(to);
+        let is_missed = left_out.insert(from.clone()) && !is_passed;
+        let missed = is_missed.then(|| Reached { name: from.clone(), hash: 0, progress: None });
+        let unwritten = take_reached(from).or(owed.remove(from)).or(missed);
+        left_out.insert(to.clone());
+        owed.remove(to);
+        if let Some(unwritten) = unwritten.filter(|_| !planted("snapshot no renamed key")) {
+            reached("store: a snapshot follows a renamed key");
+            owed.insert(to.clone(), unwritten);
+        }
+    }
+
     fn walk(&mut self, table: &Table<Entry>, out: &mut Vec<u8>, end: usize) -> bool {
+        let left_out = self.renamed.get(&self.database).map(|it| &it.left_out);
         loop {
             if let Some(Reached { name, hash, progress }) = self.reached.last_mut() {
-                let entry = table.get(Key::hashed(name, *hash));
-                if entry.is_none_or(|entry| progress.write(entry, out, end)) {
+                if write_more(name, progress, table.get(Key::hashed(name, *hash)), out, end) {
                     self.reached.pop();
                 }
             } else {
                 table.walk(&mut self.keys, Bucket::prefetch, |entry| {
+                    if left_out.is_some_and(|names| names.contains(entry.key())) {
+                        return self.reached.is_empty();
+                    }
                     if let Some(whole) = Effect::recreating(entry) {
                         Writer::default().write(out, entry.key(), whole);
                     } else {
-                        let (Key { name, hash, .. }, progress) =
-                            (table.key(entry.key()), start(entry));
-                        self.reached.push(Reached { name: name.into(), hash, progress });
+                        let Key { name, hash, .. } = table.key(entry.key());
+                        self.reached.push(Reached { name: name.into(), hash, progress: None });
                     }
                     out.len() < end && self.reached.is_empty()
                 });
@@ -81,6 +129,35 @@ impl SnapshotCursor {
             }
         }
     }
+
+    /// The walk is over by now, so no more become owed. Returns whether none are left.
+    fn write_owed(&mut self, keyspace: &Keyspace, out: &mut Vec<u8>, end: usize) -> bool {
+        for (database, table, _) in keyspace.databases() {
+            let Some(Renamed { owed, .. }) = self.renamed.get_mut(&database) else { continue };
+            while let Some(mut first) = owed.first_entry() {
+                let entry = table.get(table.key(first.key()));
+                let Reached { name, progress, .. } = first.get_mut();
+                if in_database(database, out, |out| write_more(name, progress, entry, out, end)) {
+                    first.remove();
+                }
+                if out.len() >= end {
+                    return false;
+                }
+            }
+        }
+        true
+    }
+}
+
+/// Writes more of a collection that has been reached, if it is still there. Returns whether that was all.
+fn write_more(
+    name: &[u8],
+    progress: &mut Option<Progress>,
+    entry: Option<&Entry>,
+    out: &mut Vec<u8>,
+    end: usize,
+) -> bool {
+    entry.is_none_or(|it| progress.get_or_insert_with(|| start(it)).write(name, it, out, end))
 }
 
 /// Marks what `write` appends as being for `database`. It must start by naming a key.
@@ -136,7 +213,7 @@ impl<'a> ExportedKey<'a> {
                 Writer::default().write(out, self.entry.key(), whole);
                 true
             }
-            None => self.progress.write(self.entry, out, full_bytes),
+            None => self.progress.write(self.entry.key(), self.entry, out, full_bytes),
         })
     }
 }
@@ -148,18 +225,10 @@ pub(crate) fn describe(entry: &Entry, mut emit: impl FnMut(Effect)) {
     };
     emit(Effect::Open(collection.kind()));
     history(collection).into_iter().for_each(&mut emit);
-    match collection {
-        // Nothing moves meanwhile, and a copy is built fastest in order.
-        Collection::Zset(zset) => zset.visit(0..zset.len(), false, &|_| true, |item| {
-            emit(Effect::Score(item.member.as_bytes(), Some(item.score)));
-        }),
-        _ => {
-            start(entry).advance(collection, |effect| {
-                emit(effect);
-                true
-            });
-        }
-    }
+    start(entry).advance(collection, |effect| {
+        emit(effect);
+        true
+    });
     if let Some(deadline) = entry.deadline() {
         emit(Effect::Expire(Some(deadline)));
     }
@@ -176,7 +245,7 @@ enum Progress {
     /// Of a hash, a set or a sorted set.
     Names(Walk),
     /// What is left of the indexes that a list had at first. Later pushes are in the redo.
-    Indexes(Range<i64>),
+    Indexes(Range<Index>),
     /// A stream's next cell, and the one that was its last at first. Later entries are in the redo.
     Cells(CellName, CellName),
 }
@@ -199,14 +268,14 @@ fn min_run_bytes(name: &[u8]) -> usize {
 }
 
 impl Progress {
-    /// Writes a run of cells, until `out` reaches `end`. Returns whether none are left.
-    fn write(&mut self, entry: &Entry, out: &mut Vec<u8>, end: usize) -> bool {
+    /// Writes a run of cells under this name, until `out` reaches `end`. Returns whether none are left.
+    fn write(&mut self, name: &[u8], entry: &Entry, out: &mut Vec<u8>, end: usize) -> bool {
         // Otherwise the key was deleted and made again, so the redo has all of it.
         let Some(collection) = entry.collection() else { return true };
         let (mut writer, start) = (Writer::default(), out.len());
-        writer.write(out, entry.key(), Effect::Open(collection.kind()));
+        writer.write(out, name, Effect::Open(collection.kind()));
         let opened = out.len();
-        let end = end.max(opened + min_run_bytes(entry.key()));
+        let end = end.max(opened + min_run_bytes(name));
         let is_done = self.advance(collection, |effect| {
             writer.write_for_same_key(out, effect);
             out.len() < end
@@ -221,7 +290,7 @@ impl Progress {
         }
         // It comes last, or a store that imports the key might expire it when it is half written.
         if let Some(deadline) = entry.deadline().filter(|_| is_done) {
-            writer.write(out, entry.key(), Effect::Expire(Some(deadline)));
+            writer.write(out, name, Effect::Expire(Some(deadline)));
         }
         is_done
     }
@@ -242,7 +311,7 @@ impl Progress {
             }
             (Progress::Indexes(left), Collection::List(list)) => {
                 let has_room = list.range(left.clone()).all(|(index, element)| {
-                    left.start = index + 1;
+                    left.start = index.next();
                     emit(Effect::Element(index, Some(element)))
                 });
                 has_room || left.is_empty()

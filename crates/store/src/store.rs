@@ -343,9 +343,14 @@ impl Store {
         }
     }
 
+    /// Begins a snapshot. Applying every step of it in order, and then the redo from the start of these
+    /// unsealed `changes` to any point after the last step, gives the state at that point.
+    pub fn begin_snapshot(&self, changes: &Changes) -> SnapshotCursor {
+        SnapshotCursor::new(changes.first_rename().unwrap_or_else(|| self.keyspace.renames()))
+    }
+
     /// Appends about `budget_bytes` more of a snapshot, as whole effects, and returns whether it
-    /// is complete. Commands may run between steps. Applying every step in order, and then all
-    /// redo from before the first step to any point after the last, gives the state at that point.
+    /// is complete. Commands may run between steps.
     pub fn snapshot_step(
         &self,
         cursor: &mut SnapshotCursor,
@@ -533,9 +538,7 @@ fn digest(entry: &Entry) -> u64 {
         Value::Boxed(Collection::Fields(_, fields)) => add_fields(Fields::Large(fields)),
         Value::String(value) => value.with_bytes(|value| add(&[], value)),
         Value::Boxed(Collection::List(list)) => {
-            let span = list.span();
-            list.range(span.clone())
-                .for_each(|(at, text)| add(&(at - span.start).to_le_bytes(), text));
+            list.iter().zip(0i64..).for_each(|((_, text), at)| add(&at.to_le_bytes(), text));
         }
         Value::Boxed(Collection::Stream(cells)) => {
             cells.iter().for_each(|(name, it)| add(name, it))

@@ -2,7 +2,7 @@
 
 use tidemark_command::{Command, Reply, encode_command};
 use tidemark_dpr::WallTime;
-use tidemark_store::{Changes, SnapshotCursor, Store};
+use tidemark_store::{Changes, Store};
 
 #[test]
 fn a_stream_of_small_entries_takes_no_more_than_in_redis() {
@@ -37,7 +37,7 @@ fn a_hash_keeps_its_fields_through_every_width_and_through_snapshots_and_undo() 
     let (mut store, mut changes) = (Store::new(0), Changes::default());
     let check = |store: &mut Store, count: i64| {
         let mut copy = Store::new(1);
-        let (mut cursor, mut bytes) = (SnapshotCursor::default(), Vec::new());
+        let (mut cursor, mut bytes) = (store.begin_snapshot(&Changes::default()), Vec::new());
         while !store.snapshot_step(&mut cursor, &mut bytes, 1 << 10) {}
         copy.apply(&bytes).unwrap();
         for store in [store, &mut copy] {

@@ -12,7 +12,7 @@ use tidemark_dpr::{Epoch, ShardId, Time, Version, WorldLine};
 use tidemark_proto::{BackupAsk, BackupPart, Link, WorkerToClient};
 
 use super::context::Context;
-use super::shard::Tap;
+use super::shard::{Tap, TapCursor};
 
 /// A longer chunk or block goes in pieces, so neither has a limit on its size.
 const PIECE_BYTES: usize = 4 << 20;
@@ -172,7 +172,8 @@ fn tap(
         return Err("another backup is running");
     }
     let (earlier, parts) = Default::default();
-    let tap = shard.tap.insert(Tap { link, cursor: Some(Default::default()), earlier, parts });
+    let cursor = Some(TapCursor::new(shard.begin_snapshot()));
+    let tap = shard.tap.insert(Tap { link, cursor, earlier, parts });
     if current != worldline {
         tap.roll_back(current, Version(0));
     }

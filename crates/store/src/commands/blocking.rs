@@ -68,7 +68,7 @@ fn pop_list(db: &mut Db, args: Args, out: &mut Out, end: End) -> Outcome {
             let key = db.key(name);
             if let Some([element]) = lists::take(db, key, end, 1)?.as_deref() {
                 db.delete_if_empty(key)?;
-                return Ok(out.bulks(Item::Array, &[name, element]));
+                return Ok(out.bulks(Item::Array, &[name, element.as_bytes()]));
             }
         }
         Ok(out.item(Item::NilArray))

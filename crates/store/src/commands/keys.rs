@@ -9,15 +9,13 @@ use super::{
     Fail, Family, NO_SUCH_KEY, Out, Outcome, SYNTAX, fail, grow, pick, read, write, wrong_arity,
     zsets,
 };
-use crate::data::{Collection, Entry, Key, Kind};
+use crate::data::{Collection, Entry, Key};
 use crate::db::Db;
 use crate::effect::{Effect, Reader, Writer};
 use crate::limits::{Refusal, cost};
 use crate::snapshot;
 
-const COPIES: &str = "It refuses a value of more than about a million elements (half that for a sorted set) or 100 MiB.";
-const LOGS: &str =
-    "Logs the value again, so it refuses one of more than about two million elements or 100 MiB.";
+const COPIES: &str = "It refuses a value of more than about a million elements or 100 MiB.";
 const EACH_SHARD: &str = "In database 0 it is one operation on each shard, so it is not atomic.";
 const BY_THE_GATEWAY: &str = "Sent by itself, it is no operation: the gateway answers.";
 
@@ -31,12 +29,10 @@ pub const FAMILY: Family = Family {
         read("type", 2, kind).doc("key", "Returns a key's type."),
         write("rename", 3, |db, args, out| rename(db, args, true).map(|_| out.ok()))
             .keys(Keys::First(2))
-            .doc("key newkey", "Renames a key.")
-            .differs(LOGS),
+            .doc("key newkey", "Renames a key."),
         write("renamenx", 3, |db, args, out| rename(db, args, false).map(|moved| out.int(moved)))
             .keys(Keys::First(2))
-            .doc("key newkey", "Renames a key if the new name is free.")
-            .differs(LOGS),
+            .doc("key newkey", "Renames a key if the new name is free."),
         grow("copy", -3, copy)
             .keys(Keys::First(2))
             .doc("key newkey [REPLACE]", "Copies a key.")
@@ -135,14 +131,24 @@ fn copy(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     Ok(out.int(duplicate(db, from, to, replace)?))
 }
 
-/// Copies cell by cell. An effect that said "what that key holds" would not be idempotent.
+/// Copies cell by cell. A snapshot can allow for a rename, since that leaves one value with one name, but not for a copy.
 fn duplicate(db: &mut Db, from: Key, to: Key, replace: bool) -> Result<bool, Fail> {
     let Some(entry) = db.entry(from).filter(|_| replace || !db.exists(to)) else {
         return Ok(false);
     };
     let cells = entry.collection().map_or(0, Collection::len);
-    let write = if entry.kind() == Kind::Zset { zsets::WRITE_WORK } else { cost::WRITE };
-    db.expect_work(cells * write + entry.memory_bytes())?;
+    if let Some(Collection::Zset(zset)) = entry.collection() {
+        let (items, was_large) = (zsets::copy(db, zset, 0..cells, cost::FILL)?, zset.was_large);
+        let rest = [
+            was_large.then_some(Effect::WasLarge(true)),
+            entry.deadline().map(|at| Effect::Expire(Some(at))),
+        ];
+        db.delete(to)?;
+        db.fill_zset(to, items)?;
+        rest.into_iter().flatten().try_for_each(|effect| db.write(to, effect))?;
+        return Ok(true);
+    }
+    db.expect_work(cells * cost::WRITE + entry.memory_bytes())?;
     // Reading it out takes a buffer, and passes every slot of a table.
     db.charge(entry.memory_bytes() / 2)?;
     let (mut effects, mut writer) = (Vec::new(), Writer::default());

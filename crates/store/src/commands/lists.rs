@@ -1,4 +1,4 @@
-//! Lists. Elements keep their absolute indexes, so work at either end logs only what it touches.
+//! Lists. Elements keep their indexes, so a command logs only what it touches.
 
 use std::ops::Range;
 
@@ -9,12 +9,11 @@ use super::args;
 use super::{
     Fail, Family, NO_SUCH_KEY, Out, Outcome, SYNTAX, fail, grow, put_back, read, write, wrong_arity,
 };
-use crate::data::{Key, List, Scalar};
+use crate::data::{Index, Key, List, Scalar, Text};
 use crate::db::{Db, is_mostly_removed};
 use crate::effect::Effect;
 use crate::limits::{Refusal, cost};
 
-const SHIFTS: &str = "Logs every element between the change and the nearer end of the list.";
 pub const ENDS: [&[u8]; 2] = [b"left", b"right"];
 
 pub const FAMILY: Family = Family {
@@ -48,9 +47,8 @@ pub const FAMILY: Family = Family {
         grow("lset", 4, lset).doc("key index element", "Replaces an element."),
         write("ltrim", 4, ltrim).doc("key start stop", "Keeps only a range of elements."),
         grow("linsert", 5, linsert)
-            .doc("key BEFORE|AFTER pivot element", "Inserts next to an element.")
-            .differs(SHIFTS),
-        write("lrem", 4, lrem).doc("key count element", "Removes equal elements.").differs(SHIFTS),
+            .doc("key BEFORE|AFTER pivot element", "Inserts next to an element."),
+        write("lrem", 4, lrem).doc("key count element", "Removes equal elements."),
     ],
 };
 
@@ -65,45 +63,62 @@ impl End {
         if right { End::Right } else { End::Left }
     }
 
-    /// A list's elements and their absolute indexes, starting from this end.
-    pub fn walk(self, list: &List) -> impl Iterator<Item = (i64, &[u8])> {
-        let mut all = list.range(list.span());
+    /// A list's elements and their indexes, starting from this end.
+    pub fn walk(self, list: &List) -> impl Iterator<Item = (Index, &[u8])> {
+        let mut all = list.iter();
         std::iter::from_fn(move || if self == End::Left { all.next() } else { all.next_back() })
     }
 
-    /// The indexes of the elements that equal `element`, among the first `most` from this end. It
-    /// pays as it goes, and ends early if the request is refused.
-    fn find(self, db: &Db, list: &List, element: &[u8], most: usize) -> impl Iterator<Item = i64> {
+    /// The elements that equal `element`, among the first `most` from this end: how far each is from
+    /// that end, and its index. It pays as it goes, and ends early if the request is refused.
+    fn find(
+        self,
+        db: &Db,
+        list: &List,
+        element: &[u8],
+        most: usize,
+    ) -> impl Iterator<Item = (usize, Index)> {
         let work = |other: &[u8]| cost::VISIT / 2 + cost::reading(other.len().min(element.len()));
         let paid =
             self.walk(list).take(most).take_while(move |(_, it)| db.charge(work(it)).is_ok());
-        paid.filter(move |&(_, other)| other == element).map(|(index, _)| index)
+        paid.enumerate().filter_map(move |(at, (index, it))| (it == element).then_some((at, index)))
+    }
+
+    /// The index of an element that is pushed here.
+    fn beyond(self, list: Option<&List>) -> Index {
+        match (self, list.and_then(List::ends).unwrap_or((Index::new(0, 0), Index::new(-1, 0)))) {
+            (End::Left, (first, _)) => first.previous_whole(),
+            (End::Right, (_, last)) => last.next_whole(),
+        }
     }
 }
 
 fn copies<'a>(
     db: &Db,
-    elements: impl Iterator<Item = (i64, &'a [u8])>,
-) -> Result<Vec<Vec<u8>>, Refusal> {
-    elements.map(|(_, element)| db.copy(element)).collect()
+    cells: impl Iterator<Item = (Index, &'a [u8])>,
+) -> Result<Vec<(Index, Text)>, Refusal> {
+    let paid = |element: &[u8]| db.charge(cost::VISIT + element.len());
+    cells.map(|(index, it)| paid(it).map(|()| (index, Text::new(it)))).collect()
 }
 
-fn remove(db: &mut Db, key: Key, span: Range<i64>) -> Result<(), Fail> {
-    let Some(list) = db.list(key)?.filter(|_| !span.is_empty()) else { return Ok(()) };
-    let indexes: Vec<_> = list.range(span).map(|(index, _)| index).collect();
-    Ok(indexes.into_iter().try_for_each(|index| db.write(key, Effect::Element(index, None)))?)
+fn remove(db: &mut Db, key: Key, indexes: impl IntoIterator<Item = Index>) -> Result<(), Refusal> {
+    indexes.into_iter().try_for_each(|index| db.write_inline(key, Effect::Element(index, None)))
 }
 
-/// The most elements that a span of this list's indexes can hold.
-fn len_of(list: &List, span: &Range<i64>) -> usize {
-    list.len().min(span.end.abs_diff(span.start) as usize)
+fn index_at(db: &Db, list: &List, position: usize) -> Index {
+    let (index, chunks) = list.index_at(position);
+    db.count(chunks * cost::CHUNK);
+    index
+}
+
+/// The indexes of the elements at these positions.
+pub fn span_of(db: &Db, list: &List, positions: Range<usize>) -> Range<Index> {
+    index_at(db, list, positions.start)..index_at(db, list, positions.end)
 }
 
 pub fn push(db: &mut Db, key: Key, end: End, element: &[u8]) -> Result<(), Fail> {
-    let span = db.list(key)?.map_or(0..0, List::span);
-    let index = if end == End::Left { span.start - 1 } else { span.end };
-    db.write(key, Effect::Element(index, Some(element)))?;
-    Ok(())
+    let index = end.beyond(db.list(key)?);
+    Ok(db.write_inline(key, Effect::Element(index, Some(element)))?)
 }
 
 fn push_all(db: &mut Db, mut args: Args, out: &mut Out, end: End, create: bool) -> Outcome {
@@ -119,14 +134,12 @@ fn push_all(db: &mut Db, mut args: Args, out: &mut Out, end: End, create: bool) 
 
 /// Removes up to `count` elements, and leaves the key even if it is empty. `None` if there is no
 /// list.
-pub fn take(db: &mut Db, key: Key, end: End, count: usize) -> Result<Option<Vec<Vec<u8>>>, Fail> {
+pub fn take(db: &mut Db, key: Key, end: End, count: usize) -> Result<Option<Vec<Text>>, Fail> {
     let Some(list) = db.list(key)? else { return Ok(None) };
-    let (all, count) = (list.span(), count.min(list.len()));
-    db.expect_work(count * (cost::VISIT + cost::WRITE))?;
-    let elements = copies(db, end.walk(list).take(count))?;
-    let start = if end == End::Left { all.start } else { all.end - count as i64 };
-    remove(db, key, start..start + count as i64)?;
-    Ok(Some(elements))
+    db.expect_work(count.min(list.len()) * (cost::VISIT + cost::WRITE))?;
+    let cells = copies(db, end.walk(list).take(count))?;
+    remove(db, key, cells.iter().map(|(index, _)| *index))?;
+    Ok(Some(cells.into_iter().map(|(_, element)| element).collect()))
 }
 
 fn pop(db: &mut Db, mut args: Args, out: &mut Out, end: End, name: &'static str) -> Outcome {
@@ -137,7 +150,9 @@ fn pop(db: &mut Db, mut args: Args, out: &mut Out, end: End, name: &'static str)
     Ok(match (count, elements) {
         (Some(_), Some(elements)) => out.bulks(Item::Array, &elements),
         (Some(_), None) => out.item(Item::NilArray),
-        (None, elements) => out.string(elements.iter().flatten().next().map(|e| Scalar::Bytes(e))),
+        (None, elements) => {
+            out.string(elements.iter().flatten().next().map(|e| Scalar::Bytes(e.as_bytes())))
+        }
     })
 }
 
@@ -172,9 +187,9 @@ fn shift(db: &mut Db, from: (Key, End), to: (Key, End), out: &mut Out) -> Outcom
     let Some(element) = take(db, from.0, from.1, 1)?.and_then(|mut one| one.pop()) else {
         return Ok(out.nil());
     };
-    push(db, to.0, to.1, &element)?;
+    push(db, to.0, to.1, element.as_bytes())?;
     db.delete_if_empty(from.0)?;
-    Ok(out.bulk(&element))
+    Ok(out.bulk(element.as_bytes()))
 }
 
 fn llen(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
@@ -182,36 +197,32 @@ fn llen(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     Ok(out.count(db.list(key)?.map_or(0, List::len)))
 }
 
-/// The absolute indexes from `start` to `stop`.
-fn span(list: &List, start: i64, stop: i64) -> Range<i64> {
-    let (first, part) = (list.span().start, args::positions(start, stop, list.len()));
-    first + part.start as i64..first + part.end as i64
-}
-
-fn absolute(list: &List, index: i64) -> Option<i64> {
-    let span = list.span();
-    index.checked_add(if index < 0 { span.end } else { span.start }).filter(|at| span.contains(at))
+/// A negative position counts from the tail.
+fn index_of(db: &Db, list: &List, position: i64) -> Option<Index> {
+    let from_head = if position < 0 { position.checked_add(list.len() as i64)? } else { position };
+    usize::try_from(from_head).ok().filter(|&it| it < list.len()).map(|it| index_at(db, list, it))
 }
 
 fn lrange(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, start, stop) = (db.key(args.bytes()), args.int()?, args.int()?);
     let Some(list) = db.list(key)? else { return Ok(out.array(0)) };
-    let wanted = span(list, start, stop);
-    db.charge(len_of(list, &wanted) * cost::VISIT)?;
-    let elements: Vec<_> = list.range(wanted).map(|(_, element)| element).collect();
-    Ok(out.bulks(Item::Array, &elements))
+    let wanted = args::positions(start, stop, list.len());
+    db.charge(wanted.len() * cost::VISIT)?;
+    let done = out.array(wanted.len());
+    list.range(span_of(db, list, wanted)).for_each(|(_, element)| _ = out.bulk(element));
+    Ok(done)
 }
 
 fn lindex(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let Some(list) = db.list(key)? else { return Ok(out.nil()) };
-    Ok(out.string(absolute(list, args.int()?).and_then(|at| list.get(at)).map(Scalar::Bytes)))
+    Ok(out.string(index_of(db, list, args.int()?).and_then(|at| list.get(at)).map(Scalar::Bytes)))
 }
 
 fn lset(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let list = db.list(key)?.ok_or(NO_SUCH_KEY)?;
-    let index = absolute(list, args.int()?).ok_or(fail("ERR index out of range"))?;
+    let index = index_of(db, list, args.int()?).ok_or(fail("ERR index out of range"))?;
     db.write(key, Effect::Element(index, Some(args.bytes())))?;
     Ok(out.ok())
 }
@@ -223,81 +234,91 @@ fn ltrim(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         db.change_loans(key, Effect::Delete)?;
     }
     let Some(list) = db.list(key)? else { return Ok(out.ok()) };
-    let (all, kept) = (list.span(), span(list, start, stop));
-    let removed = list.len() - len_of(list, &kept);
-    let is_rebuilt = kept.is_empty() || is_mostly_removed(removed, list.len());
+    let positions = args::positions(start, stop, list.len());
+    let removed = list.len() - positions.len();
+    let is_rebuilt = positions.is_empty() || is_mostly_removed(removed, list.len());
     if is_rebuilt {
-        db.expect_work((list.len() - removed) * cost::WRITE)?;
+        db.expect_work(positions.len() * cost::WRITE)?;
     }
-    let bytes_in = |span| list.range(span).map(|(_, element)| element.len()).sum::<usize>();
-    let kept_bytes = || bytes_in(kept.clone());
-    let removed_bytes = || bytes_in(all.start..kept.start) + bytes_in(kept.end..all.end);
+    let (all, kept) = (list.span(), span_of(db, list, positions));
+    let outside = || list.range(all.start..kept.start).chain(list.range(kept.end..all.end));
+    let kept_bytes = || list.range(kept.clone()).map(|(_, element)| element.len()).sum();
+    let removed_bytes = || outside().map(|(_, element)| element.len()).sum();
     if is_rebuilt && !db.must_spare_log(key, removed, kept_bytes, removed_bytes) {
-        let elements = copies(db, list.range(kept))?;
-        db.rebuild(
-            key,
-            elements.iter().enumerate().map(|(at, it)| Effect::Element(at as i64, Some(it))),
-        )?;
+        let cells = copies(db, list.range(kept))?;
+        db.rebuild(key, |db| {
+            cells.iter().zip(0..).try_for_each(|((_, element), at)| {
+                db.write(key, Effect::Element(Index::new(at, 0), Some(element.as_bytes())))
+            })
+        })?;
     } else {
         db.expect_work(removed * cost::WRITE)?;
-        remove(db, key, all.start..kept.start)?;
-        remove(db, key, kept.end..all.end)?;
+        let indexes: Vec<_> = outside().map(|(index, _)| index).collect();
+        remove(db, key, indexes)?;
     }
     Ok(out.ok())
 }
 
-/// Puts `new` in place of the elements at `old`, which reach to this end of the list.
-fn replace(db: &mut Db, key: Key, end: End, old: Range<i64>, new: &[Vec<u8>]) -> Result<(), Fail> {
-    let len = new.len() as i64;
-    let (first, vacated) = match end {
-        End::Left => (old.end - len, old.start..old.end - len),
-        End::Right => (old.start, old.start + len..old.end),
-    };
-    for (index, element) in (first..).zip(new) {
-        db.write(key, Effect::Element(index, Some(element)))?;
+/// The indexes for a new element at `at`, and for those on each side that must make way for it: how
+/// many before it, and how many after.
+///
+/// None need to, until 64 have been put in one gap. Then the more of them move, the further apart they
+/// must end up, so that a few dozen move for each insertion however these are aimed. This is the list
+/// labelling of Itai, Konheim and Rodeh.
+fn make_room(list: &List, at: Index) -> (usize, usize, Vec<Index>) {
+    let all = list.span();
+    let (mut reach, mut least_gap) = (0, 1u64);
+    loop {
+        let before = list.range(all.start..at).rev().take(reach + 1);
+        let after = list.range(at..all.end).take(reach + 1);
+        let [(before, low), (after, high)] = [
+            bound(before.map(|it| it.0), reach, End::Left.beyond(Some(list)).previous_whole()),
+            bound(after.map(|it| it.0), reach, End::Right.beyond(Some(list)).next_whole()),
+        ];
+        let wanted_gap = if before + after == list.len() { 1 } else { least_gap };
+        if let Some(indexes) = Index::spread((low, high), before + 1 + after, wanted_gap) {
+            return (before, after, indexes.collect());
+        }
+        (reach, least_gap) = ((2 * reach).max(1), least_gap.max(1 << 14).saturating_mul(4));
     }
-    remove(db, key, vacated)
+}
+
+/// How many of a side's indexes are within reach, and the next one, or else `beyond`.
+fn bound(side: impl Iterator<Item = Index>, reach: usize, beyond: Index) -> (usize, Index) {
+    let last = side.enumerate().last();
+    last.filter(|it| it.0 == reach).unwrap_or((last.map_or(0, |it| it.0 + 1), beyond))
 }
 
 fn linsert(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
-    let (key, after) = (db.key(args.bytes()), args.either([b"before", b"after"])?);
+    let (key, is_after) = (db.key(args.bytes()), args.either([b"before", b"after"])?);
     let (pivot, element) = (args.bytes(), args.bytes());
     let Some(list) = db.list(key)? else { return Ok(out.int(0)) };
-    let Some(index) = End::Left.find(db, list, pivot, usize::MAX).next() else {
+    let Some((_, index)) = End::Left.find(db, list, pivot, usize::MAX).next() else {
         return Ok(out.int(-1));
     };
-    let (at, len, all) = (index + i64::from(after), list.len(), list.span());
-    let is_left = at - all.start < all.end - at;
-    let moved = if is_left { all.start..at } else { at..all.end };
-    db.expect_work(len_of(list, &moved) * cost::WRITE)?;
-    let mut elements = copies(db, list.range(moved.clone()))?;
-    elements.insert(if is_left { elements.len() } else { 0 }, element.to_vec());
-    replace(db, key, End::new(!is_left), moved, &elements)?;
+    let (at, len, all) = (if is_after { index.next() } else { index }, list.len(), list.span());
+    let (before, after, indexes) = make_room(list, at);
+    db.expect_work((before + after) * 2 * cost::WRITE)?;
+    let mut moved = copies(db, list.range(all.start..at).rev().take(before))?;
+    moved.reverse();
+    moved.append(&mut copies(db, list.range(at..all.end).take(after))?);
+    remove(db, key, moved.iter().map(|(index, _)| *index))?;
+    let mut elements: Vec<_> = moved.iter().map(|(_, element)| element.as_bytes()).collect();
+    elements.insert(before, element);
+    for (index, element) in indexes.into_iter().zip(elements) {
+        db.write(key, Effect::Element(index, Some(element)))?;
+    }
     Ok(out.count(len + 1))
 }
 
 fn lrem(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (key, count, element) = (db.key(args.bytes()), args.int()?, args.bytes());
     let most = if count == 0 { usize::MAX } else { count.unsigned_abs() as usize };
-    let Some(list) = db.list(key)? else {
-        db.cancel_lent_elements(key, element, most)?;
-        return Ok(out.int(0));
-    };
-    let mut found: Vec<_> =
-        End::new(count < 0).find(db, list, element, usize::MAX).take(most).collect();
+    let lists = db.list(key)?.into_iter();
+    let found = lists.flat_map(|list| End::new(count < 0).find(db, list, element, usize::MAX));
+    let found: Vec<_> = found.take(most).map(|(_, index)| index).collect();
     db.expect_work(found.len() * cost::WRITE)?;
-    // The longest run of other elements stays in place, and those on both sides close up to it.
-    found.sort_unstable();
-    let all = list.span();
-    let starts = [all.start].into_iter().chain(found.iter().map(|at| at + 1));
-    let runs = starts.zip(found.iter().copied().chain([all.end]));
-    let (start, end) = runs.max_by_key(|(start, end)| end - start).expect("there is a last run");
-    db.expect_work((list.len() - len_of(list, &(start..end))) * cost::WRITE)?;
-    let kept =
-        |span| copies(db, list.range(span).filter(|(at, _)| found.binary_search(at).is_err()));
-    let (before, after) = (kept(all.start..start)?, kept(end..all.end)?);
-    replace(db, key, End::Left, all.start..start, &before)?;
-    replace(db, key, End::Right, end..all.end, &after)?;
+    remove(db, key, found.iter().copied())?;
     db.delete_if_empty(key)?;
     db.cancel_lent_elements(key, element, most - found.len())?;
     Ok(out.count(found.len()))
@@ -329,9 +350,8 @@ fn lpos(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     }
     let unless_zero = |most: usize| if most == 0 { usize::MAX } else { most };
     let found = db.list(key)?.into_iter().flat_map(|list| {
-        let (found, first) =
-            (End::new(rank < 0).find(db, list, element, unless_zero(max_len)), list.span().start);
-        found.map(move |at| at - first)
+        let found = End::new(rank < 0).find(db, list, element, unless_zero(max_len));
+        found.map(move |(at, _)| (if rank < 0 { list.len() - 1 - at } else { at }) as i64)
     });
     let mut found = found.skip(rank.unsigned_abs() as usize - 1);
     let Some(count) = count else { return Ok(out.item(found.next().map_or(Item::Nil, Item::Int))) };

@@ -181,7 +181,7 @@ pub fn into_list(db: &mut Db, mut args: Args, out: &mut Out, end: End, note: &[u
             lists::push(db, key, end, element)?;
             (outermost, count) = (hash_of(element), count + 1);
         }
-        earlier.iter().rev().try_for_each(|element| lists::push(db, key, end, element))?;
+        earlier.iter().rev().try_for_each(|it| lists::push(db, key, end, it.as_bytes()))?;
         let returned =
             (count > 0).then_some(Loan { pop, lent: Lent::Returned { outermost, count } });
         Ok(keep_order(db, key, returned, &others)?)

@@ -1,9 +1,11 @@
 //! `SORT`.
 
+use std::ops::Range;
+
 use tidemark_command::{Args, Keys};
 
-use super::{Fail, Family, Out, Outcome, SYNTAX, WRONG_TYPE, fail, grow, read};
-use crate::data::{Entry, Key, Kind, Scalar, Score};
+use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, lists, read};
+use crate::data::{Collection, Entry, Index, Key, Kind, Scalar, Score, Text};
 use crate::db::Db;
 use crate::effect::Effect;
 use crate::limits::cost;
@@ -84,26 +86,77 @@ fn look_up(
     Ok(value.unwrap_or(None).map(copy).transpose()?)
 }
 
-fn elements(db: &Db, key: Key) -> Result<Vec<Vec<u8>>, Fail> {
-    let mut all = Vec::new();
-    let mut add = |element: &[u8]| db.copy(element).map(|element| all.push(element));
-    match db.entry(key).map(Entry::kind) {
-        None => {}
-        Some(Kind::Set) => {
+/// The elements at these positions, in the key's own order. A set gives all of its members.
+fn elements(db: &Db, key: Key, positions: Range<usize>) -> Result<Vec<Text>, Fail> {
+    db.expect_work(positions.len() * cost::VISIT)?;
+    let mut all = Vec::with_capacity(positions.len());
+    let mut add = |element: &[u8]| {
+        db.charge(cost::VISIT + element.len()).map(|()| all.push(Text::new(element)))
+    };
+    match db.entry(key).map(Entry::collection) {
+        Some(Some(Collection::List(list))) => {
+            let span = lists::span_of(db, list, positions);
+            list.range(span).try_for_each(|(_, element)| add(element))?;
+        }
+        Some(Some(Collection::Zset(zset))) => {
+            db.charge(cost::descent(zset.len()))?;
+            zset.try_visit(positions, &db.payer(), |item| add(item.member.as_bytes()))?;
+        }
+        _ => {
             let members = db.fields(key, Kind::Set)?;
             db.charge(members.len() * cost::step(members.spread()))?;
             members.try_for_each(|(member, _)| add(member))?;
         }
-        Some(Kind::List) => {
-            let list = db.list(key)?.ok_or(WRONG_TYPE)?;
-            list.range(list.span()).try_for_each(|(_, element)| add(element))?;
-        }
-        Some(_) => {
-            let zset = db.zset(key)?.ok_or(WRONG_TYPE)?;
-            zset.try_visit(0..zset.len(), &db.payer(), |item| add(item.member.as_bytes()))?;
-        }
     }
     Ok(all)
+}
+
+/// The elements that `LIMIT` chooses, in the order of the reply. Only those are put in order.
+fn page(db: &mut Db, key: Key, options: &Options) -> Result<Vec<Text>, Fail> {
+    let (len, has_order) = match db.entry(key).map(Entry::collection) {
+        Some(Some(it @ (Collection::List(_) | Collection::Zset(_)))) => (it.len(), true),
+        _ => (db.fields(key, Kind::Set)?.len(), false),
+    };
+    // A negative offset is none, and a negative count everything.
+    let (offset, count) = options.limit.unwrap_or((0, -1));
+    let start = len.min(offset.max(0) as usize);
+    let end = len.min(start.saturating_add(count as usize));
+    let chosen = if options.is_descending { len - end..len - start } else { start..end };
+    let mut page = match options.keeps_order && has_order {
+        true => elements(db, key, chosen)?,
+        false => sorted(db, key, options, (len, chosen))?,
+    };
+    if options.is_descending {
+        page.reverse();
+    }
+    Ok(page)
+}
+
+fn sorted(
+    db: &mut Db,
+    key: Key,
+    options: &Options,
+    (len, chosen): (usize, Range<usize>),
+) -> Result<Vec<Text>, Fail> {
+    let (mut weighed, mut bytes) = (Vec::new(), 0);
+    for element in elements(db, key, 0..len)? {
+        let text = element.as_bytes();
+        let weight = (!options.keeps_order).then(|| weigh(db, key, options, text)).transpose()?;
+        bytes += text.len() + if let Some(Weight::Text(Some(it))) = &weight { it.len() } else { 0 };
+        weighed.push((weight, element));
+    }
+    db.charge((len + 2 * chosen.len()) * cost::SORT + 2 * bytes)?;
+    let order =
+        |a: &(Option<Weight>, Text), b: &(_, Text)| a.0.cmp(&b.0).then_with(|| a.1.compare(&b.1));
+    if chosen.end < len {
+        weighed.select_nth_unstable_by(chosen.end, order);
+        weighed.truncate(chosen.end);
+    }
+    if (1..chosen.end).contains(&chosen.start) {
+        weighed.select_nth_unstable_by(chosen.start, order);
+    }
+    weighed[chosen.clone()].sort_unstable_by(order);
+    Ok(weighed.drain(chosen).map(|(_, element)| element).collect())
 }
 
 /// What an element is sorted by. All of one sort's are of one kind.
@@ -130,42 +183,25 @@ fn weigh(db: &mut Db, key: Key, options: &Options, element: &[u8]) -> Result<Wei
 fn sort(db: &mut Db, mut args: Args, out: &mut Out, may_store: bool) -> Outcome {
     let (key, options) = (db.key(args.bytes()), Options::parse(args, may_store)?);
     let destination = options.destination.map(|name| db.key_beside(key, name)).transpose()?;
-    let mut weighed = Vec::new();
-    for element in elements(db, key)? {
-        let weight =
-            (!options.keeps_order).then(|| weigh(db, key, &options, &element)).transpose()?;
-        weighed.push((weight, element));
-    }
-    // A set has no order to keep.
-    if !options.keeps_order || db.entry(key).is_some_and(|entry| entry.kind() == Kind::Set) {
-        let bytes = |(weight, element): &(_, Vec<u8>)| match weight {
-            Some(Weight::Text(Some(text))) => text.len() + element.len(),
-            _ => element.len(),
-        };
-        db.charge(weighed.len() * 3 * cost::SORT + 2 * weighed.iter().map(bytes).sum::<usize>())?;
-        weighed.sort_unstable();
-    }
-    if options.is_descending {
-        weighed.reverse();
-    }
-    // A negative offset is none, and a negative count everything.
-    let (offset, count) = options.limit.unwrap_or((0, -1));
     let mut results = Vec::new();
-    for (_, element) in weighed.into_iter().skip(offset.max(0) as usize).take(count as usize) {
+    for element in page(db, key, &options)? {
         for pattern in &options.gets {
-            results.push(look_up(db, key, pattern, &element)?);
+            results.push(look_up(db, key, pattern, element.as_bytes())?.map(|it| Text::new(&it)));
         }
         results.extend(options.gets.is_empty().then_some(Some(element)));
     }
     let Some(destination) = destination else {
         let done = out.array(results.len());
-        results.iter().for_each(|it| _ = out.string(it.as_deref().map(Scalar::Bytes)));
+        results
+            .iter()
+            .for_each(|it| _ = out.string(it.as_ref().map(|it| Scalar::Bytes(it.as_bytes()))));
         return Ok(done);
     };
     db.expect_work(results.len() * cost::WRITE)?;
     db.make_way(destination, destination.name == key.name && options.gets.is_empty())?;
     for (result, index) in results.iter().zip(0..) {
-        db.write(destination, Effect::Element(index, Some(result.as_deref().unwrap_or_default())))?;
+        let element = result.as_ref().map_or(&[][..], Text::as_bytes);
+        db.write(destination, Effect::Element(Index::new(index, 0), Some(element)))?;
     }
     Ok(out.count(results.len()))
 }

@@ -3,11 +3,14 @@
 
 use tidemark_command::{Args, Keys};
 
-use super::sets::{Distinct, Op, lookup_work};
+use super::sets::{Op, lookup_work};
 use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, read, zset_packing, zsets};
-use crate::data::{Fields, Key, Kind, Score, Scored, Text, Zset};
+use crate::data::{Fields, Key, Kind, Score, Scored, Text, Union, Zset};
 use crate::db::Db;
 use crate::limits::{Refusal, cost};
+
+/// Finding a member in a union, where that is prefetched.
+const UNITE_WORK: usize = 30;
 
 pub const FAMILY: Family = Family {
     title: "Sorted sets: combining",
@@ -73,22 +76,30 @@ impl<'d> Source<'d> {
         })
     }
 
-    fn try_for_each(
+    /// Visits members until `visit` says that it has had enough.
+    fn visit_while(
         self,
         db: &Db,
-        mut visit: impl FnMut(&'d [u8], f64) -> Result<(), Refusal>,
+        mut visit: impl FnMut(&'d [u8], f64) -> Result<bool, Refusal>,
     ) -> Result<(), Refusal> {
+        let step = self.step_work();
+        let mut visit = |member, score| match db.charge(step).and_then(|()| visit(member, score)) {
+            Ok(true) => Ok(()),
+            end => Err(end.map(drop)),
+        };
+        let ended = match self {
+            Source::Sorted(zset) => zset.try_visit(0..zset.len(), &db.payer(), |item| {
+                visit(item.member.as_bytes(), item.score.get())
+            }),
+            Source::Plain(set) => set.try_for_each(|(member, _)| visit(member, 1.0)),
+        };
+        ended.or_else(|end| end)
+    }
+
+    fn step_work(self) -> usize {
         match self {
-            Source::Sorted(zset) => {
-                db.charge(zset.len() * cost::VISIT)?;
-                zset.try_visit(0..zset.len(), &db.payer(), |item| {
-                    visit(item.member.as_bytes(), item.score.get())
-                })
-            }
-            Source::Plain(set) => {
-                db.charge(set.len() * cost::step(set.spread()))?;
-                set.try_for_each(|(member, _)| visit(member, 1.0))
-            }
+            Source::Sorted(_) => cost::VISIT,
+            Source::Plain(set) => cost::step(set.spread()),
         }
     }
 }
@@ -98,17 +109,17 @@ struct Plan<'d, 's> {
     op: Op,
     /// Each with its weight.
     sources: Vec<(Source<'d>, f64)>,
-    aggregate: fn(f64, f64) -> f64,
+    aggregate: fn(Score, f64) -> Score,
     with_scores: bool,
 }
 
 /// Redis makes infinity times zero, and the sum of opposite infinities, zero.
-fn or_zero(x: f64) -> f64 {
-    if x.is_nan() { 0.0 } else { x }
+fn or_zero(x: f64) -> Score {
+    Score::new(if x.is_nan() { 0.0 } else { x }).expect("it is a number")
 }
 
-fn sum(a: f64, b: f64) -> f64 {
-    or_zero(a + b)
+fn sum(total: Score, next: f64) -> Score {
+    or_zero(total.get() + next)
 }
 
 impl<'d, 's> Plan<'d, 's> {
@@ -148,8 +159,12 @@ impl<'d, 's> Plan<'d, 's> {
                     self.aggregate = match args.word().ok_or(SYNTAX)?.get() {
                         b"sum" => sum,
                         // Of two zeros the first stays, which `f64::min` does not promise.
-                        b"min" => |total, next| if next < total { next } else { total },
-                        b"max" => |total, next| if next > total { next } else { total },
+                        b"min" => {
+                            |total, next| if next < total.get() { or_zero(next) } else { total }
+                        }
+                        b"max" => {
+                            |total, next| if next > total.get() { or_zero(next) } else { total }
+                        }
                         _ => return Err(SYNTAX),
                     };
                 }
@@ -162,21 +177,13 @@ impl<'d, 's> Plan<'d, 's> {
 
     /// The result, in order.
     fn run(mut self) -> Result<Vec<Scored>, Refusal> {
-        let (db, scores) = (self.db, self.combine()?);
-        // Members of equal score are compared at each level of the sort.
-        let work = |(member, _): &(&[u8], f64)| cost::SORT + 4 * member.len();
-        db.charge(scores.iter().map(work).sum())?;
-        let scored =
-            |(member, x)| Some(Scored { score: Score::new(x)?, member: Text::new(member) });
-        let mut items: Vec<_> = scores.into_iter().filter_map(scored).collect();
-        items.sort_unstable_by(|a, b| {
-            a.digest().cmp(&b.digest()).then_with(|| a.member.compare(&b.member))
-        });
+        let mut items = self.combine(usize::MAX)?;
+        zsets::sort(self.db, &mut items)?;
         Ok(items)
     }
 
-    /// The result's members and their scores, in no order.
-    fn combine(&mut self) -> Result<Vec<(&'d [u8], f64)>, Refusal> {
+    /// The result, in no order. An intersection or a difference stops once it has `most` members.
+    fn combine(&mut self, most: usize) -> Result<Vec<Scored>, Refusal> {
         if self.op != Op::Diff {
             // Also the order in which Redis adds, and so rounds.
             self.sources.sort_by_key(|(source, _)| source.len());
@@ -184,39 +191,38 @@ impl<'d, 's> Plan<'d, 's> {
         if self.op == Op::Union {
             return self.unite();
         }
-        let (db, mut scores) = (self.db, Vec::new());
+        let (db, mut items) = (self.db, Vec::new());
         let ((first, weight), others) = (self.sources[0], &self.sources[1..]);
-        first.try_for_each(db, |member, score| {
+        db.expect_work(first.len().min(most) * first.step_work())?;
+        first.visit_while(db, |member, score| {
             let mut total = or_zero(score * weight);
             for &(source, weight) in others {
                 match (self.op, source.score(db, member)?) {
                     (Op::Inter, Some(score)) => total = (self.aggregate)(total, score * weight),
                     (Op::Diff, None) => {}
-                    _ => return Ok(()),
+                    _ => return Ok(true),
                 }
             }
-            scores.push((member, total));
-            Ok(())
+            db.charge(member.len())?;
+            items.push(Scored { score: total, member: Text::new(member) });
+            Ok(items.len() < most)
         })?;
-        Ok(scores)
+        Ok(items)
     }
 
-    fn unite(&self) -> Result<Vec<(&'d [u8], f64)>, Refusal> {
-        let lens = self.sources.iter().map(|(source, _)| source.len());
-        let (read, least) = (lens.clone().sum::<usize>(), lens.max().unwrap_or(0));
-        self.db.expect_work(read * (cost::VISIT + cost::LOOKUP) + least * cost::SORT)?;
-        let (mut union, mut totals) = (Distinct::default(), Vec::new());
+    fn unite(&self) -> Result<Vec<Scored>, Refusal> {
+        let (db, table) = (self.db, self.db.table());
+        let work = |(source, _): &(Source, f64)| source.len() * (source.step_work() + UNITE_WORK);
+        db.expect_work(self.sources.iter().map(work).sum())?;
+        let mut union = Union::new(table.seed(), table.region(), self.aggregate);
         for &(source, weight) in &self.sources {
-            source.try_for_each(self.db, |member, score| {
-                let score = or_zero(score * weight);
-                match totals.get_mut(union.number(self.db, member)?) {
-                    Some(total) => *total = (self.aggregate)(*total, score),
-                    None => totals.push(score),
-                }
-                Ok(())
+            source.visit_while(db, |member, score| {
+                db.charge(UNITE_WORK + member.len())?;
+                union.add(member, or_zero(score * weight));
+                Ok(true)
             })?;
         }
-        Ok(union.members.into_iter().zip(totals).collect())
+        Ok(union.into_items())
     }
 }
 
@@ -235,11 +241,11 @@ fn store(db: &mut Db, mut args: Args, out: &mut Out, op: Op, name: &str) -> Outc
     let is_source = sources.take(plan.sources.len()).any(|it| it == key.name);
     let mut items = plan.run()?;
     zset_packing::pack_whole(&mut items);
-    zsets::store(db, key, is_source, &items, out)
+    zsets::store(db, key, is_source, items, out)
 }
 
 fn zintercard(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let mut plan = Plan::new(db, &mut args, Op::Inter, "zintercard")?;
     let limit = args.limit()?;
-    Ok(out.count(plan.combine()?.len().min(limit)))
+    Ok(out.count(plan.combine(limit)?.len()))
 }

@@ -191,7 +191,7 @@ fn range(db: &mut Db, mut args: Args, out: &mut Out, fixed: Option<(By, bool)>) 
 fn zrangestore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let (to, from) = (db.key(args.bytes()), db.key(args.bytes()));
     let query = Query::parse(db, args, None, true)?;
-    let items = db.zset(from)?.map(|zset| zsets::copy(db, zset, query.ranks(db, zset)));
+    let items = db.zset(from)?.map(|zset| zsets::copy(db, zset, query.ranks(db, zset), cost::FILL));
     let mut items = items.transpose()?.unwrap_or_default();
     match query.bounds {
         // Redis knows the length of a range of ranks beforehand, and does not begin to pack a long one.
@@ -199,7 +199,7 @@ fn zrangestore(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
         _ if query.down => packing::pack_while_small(items.iter_mut().rev()),
         _ => packing::pack_while_small(items.iter_mut()),
     }
-    zsets::store(db, to, to.name == from.name, &items, out)
+    zsets::store(db, to, to.name == from.name, items, out)
 }
 
 fn count(db: &mut Db, mut args: Args, out: &mut Out, by: By) -> Outcome {
@@ -225,16 +225,16 @@ fn remove(db: &mut Db, mut args: Args, out: &mut Out, by: By) -> Outcome {
     let Some(zset) = db.zset(key)? else { return Ok(out.int(0)) };
     let ranks = query.ranks(db, zset);
     if is_mostly_removed(ranks.len(), zset.len()) {
-        let mut kept = zsets::copy(db, zset, 0..ranks.start)?;
-        kept.extend(zsets::copy(db, zset, ranks.end..zset.len())?);
+        let mut kept = zsets::copy(db, zset, 0..ranks.start, cost::FILL)?;
+        kept.extend(zsets::copy(db, zset, ranks.end..zset.len(), cost::FILL)?);
         let was_large =
             (1..=packing::MAX_MEMBERS).contains(&kept.len()) && !packing::is_packed(db, zset);
-        db.rebuild(key, kept.iter().map(zsets::adding))?;
+        db.rebuild(key, |db| db.fill_zset(key, kept))?;
         if was_large {
             db.write(key, Effect::WasLarge(true))?;
         }
     } else {
-        let items = zsets::copy(db, zset, ranks.clone())?;
+        let items = zsets::copy(db, zset, ranks.clone(), zsets::WRITE_WORK)?;
         zsets::remove(db, key, &items)?;
     }
     Ok(out.count(ranks.len()))

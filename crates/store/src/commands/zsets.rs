@@ -9,7 +9,7 @@ use tidemark_command::{Args, Keys};
 use super::scan::{self, Scan};
 use super::zset_packing as packing;
 use super::{Done, Fail, Family, Out, Outcome, SYNTAX, fail, grow, pick, read, write};
-use crate::data::{Key, Kind, Scalar, Score, Scored, Zset};
+use crate::data::{Key, Kind, Scalar, Score, Scored, Zset, sort_scored};
 use crate::db::Db;
 use crate::effect::Effect;
 use crate::hint::Reach;
@@ -72,9 +72,14 @@ fn zset<'d>(db: &'d mut Db, args: &mut Args) -> Result<Option<&'d Zset>, Fail> {
 /// The least that it costs to write or remove a member.
 pub const WRITE_WORK: usize = cost::WRITE + cost::REORDER;
 
-/// Copies of the members with these ranks, lowest first, each of which is to be written or removed.
-pub fn copy(db: &Db, zset: &Zset, ranks: Range<usize>) -> Result<Vec<Scored>, Refusal> {
-    db.expect_work(ranks.len() * (cost::VISIT + WRITE_WORK))?;
+/// Copies of the members with these ranks, lowest first. Each is then to take `work` more.
+pub fn copy(
+    db: &Db,
+    zset: &Zset,
+    ranks: Range<usize>,
+    work: usize,
+) -> Result<Vec<Scored>, Refusal> {
+    db.expect_work(ranks.len() * (cost::VISIT + work))?;
     let mut items = Vec::with_capacity(ranks.len());
     zset.try_visit(ranks, &db.payer(), |item| {
         db.charge(cost::VISIT + item.member.as_bytes().len()).map(|()| items.push(item.clone()))
@@ -91,16 +96,20 @@ pub fn remove(db: &mut Db, key: Key, items: &[Scored]) -> Result<(), Fail> {
     Ok(db.delete_if_empty(key)?)
 }
 
-pub fn adding(item: &Scored) -> Effect<'_> {
-    Effect::Score(item.member.as_bytes(), Some(item.score))
+/// Puts members in the order of a sorted set.
+pub fn sort(db: &Db, items: &mut [Scored]) -> Result<(), Refusal> {
+    // Members of equal score are compared at each level of the sort.
+    db.charge(items.iter().map(|it| cost::SORT / 2 + 4 * it.member.as_bytes().len()).sum())?;
+    sort_scored(items, |item| item);
+    Ok(())
 }
 
-/// Makes `key` a sorted set of exactly these members, and replies with how many.
-pub fn store(db: &mut Db, key: Key, is_source: bool, items: &[Scored], out: &mut Out) -> Outcome {
-    db.expect_work(items.len() * WRITE_WORK)?;
+/// Makes `key` a sorted set of exactly these members, which are in order, and replies with how many.
+pub fn store(db: &mut Db, key: Key, is_source: bool, items: Vec<Scored>, out: &mut Out) -> Outcome {
+    let count = items.len();
     db.make_way(key, is_source)?;
-    items.iter().try_for_each(|item| db.write(key, adding(item)))?;
-    Ok(out.count(items.len()))
+    db.fill_zset(key, items)?;
+    Ok(out.count(count))
 }
 
 impl Out<'_> {
@@ -276,7 +285,7 @@ fn rank(db: &mut Db, mut args: Args, out: &mut Out, down: bool) -> Outcome {
 pub fn take(db: &mut Db, key: Key, count: usize, highest: bool) -> Result<Vec<Scored>, Fail> {
     let Some(zset) = db.zset(key)? else { return Ok(Vec::new()) };
     let (len, count) = (zset.len(), count.min(zset.len()));
-    let mut items = copy(db, zset, if highest { len - count..len } else { 0..count })?;
+    let mut items = copy(db, zset, if highest { len - count..len } else { 0..count }, WRITE_WORK)?;
     if highest {
         items.reverse();
     }

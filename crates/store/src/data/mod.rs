@@ -21,7 +21,7 @@ mod zset;
 pub use cells::{CellName, Cells, NODE_BYTES};
 pub use entry::{Entries, Entry, EntryMut, Value};
 pub use fields::{FieldTable, Fields};
-pub use list::{List, ROOT_BYTES};
+pub use list::{Index, List, ROOT_BYTES};
 pub use packed::Packed;
 pub use region::Region;
 pub use scalar::{Scalar, numeral_word};
@@ -31,7 +31,7 @@ pub use text::Text;
 pub use tidemark_dpr::cache::prefetch_bytes as prefetch;
 pub use timers::{Deadline, Timers};
 pub use tree::{Handle, Node};
-pub use zset::{MemberKey, Zset};
+pub use zset::{MemberKey, Union, Zset, sort_scored};
 
 /// The longest string or command. A snapshot carries a string whole, so it must fit well in a
 /// frame.

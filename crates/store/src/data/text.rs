@@ -45,6 +45,13 @@ impl Text {
         }
     }
 
+    /// The same from one that may not be, with its hash.
+    #[inline]
+    pub fn into_hashed(self, seed: u64) -> (Self, u64) {
+        let key @ Key { name, hash, .. } = Key::new(self.as_bytes(), seed);
+        (if name.len() > REHASHED_BYTES { Text::hashed(key) } else { self }, hash)
+    }
+
     #[inline]
     pub fn hash(&self, seed: u64) -> u64 {
         if let Text::Long(_, whole) = self
@@ -118,6 +125,12 @@ fn padded(bytes: &[u8]) -> u128 {
                 | u128::from(u64::from_be_bytes(tail)) << (128 - 8 * bytes.len())
         }
         _ => u128::from(Text::prefix_of(bytes)) << 64,
+    }
+}
+
+impl AsRef<[u8]> for Text {
+    fn as_ref(&self) -> &[u8] {
+        self.as_bytes()
     }
 }
 

@@ -91,6 +91,11 @@ fn the_format_of_redo_does_not_change() {
         \x10\x01z\x01m\x04\x13\x01l\x00\x01e\x94\x00\x86";
     assert_eq!(shard.changes.seal().0, redo);
     assert!(Store::new(0).apply(&redo[..4]).is_err());
+    for line in ["rpush l a c", "linsert l after a b", "lrem l 1 b", "rename l m"] {
+        shard.say(line);
+    }
+    let redo = b"\x13\x01l\x00\x01a\x93\x02\x01c\xa2\x00\x01\x01b\xa3\x00\x01\xa1\x01m";
+    assert_eq!(shard.changes.seal().0, redo);
 }
 
 #[test]

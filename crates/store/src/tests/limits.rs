@@ -37,8 +37,8 @@ zrangebyscore z -inf +inf; zrangebylex z - +; +keys *x; +scan 0 count 9999 match
 +sscan s 0 count 9999 match *x; +hscan h 0 count 9999 match *x; +zscan z 0 count 9999 match *x
 +sunion s s; +sinter s s; +sdiff s s; +sintercard 2 s s; +sunionstore t s; +sinterstore t s
 +sdiffstore t s; +zunion 1 z; +zinter 2 z s; +zdiff 2 z z; +zintercard 2 z z; +zunionstore t 1 s
-+zinterstore t 1 z; +zdiffstore t 1 z; +zrangestore t z 0 -1; +copy s t; +rename h t; +rename l t
-+renamenx z t; +lpop l 9999; +lmpop 1 l right count 9999; +zpopmin z 9999; spop s 9999
++zinterstore t 1 z; +zdiffstore t 1 z; +zrangestore t z 0 -1; +copy s t; +copy h t; +copy l t
++copy z t; +lpop l 9999; +lmpop 1 l right count 9999; +zpopmin z 9999; spop s 9999
 +zmpop 1 z max count 9999; srandmember s 9999; hrandfield h 9999; zrandmember z 9999; lpos l x
 lrem l 0 x; linsert l before x y; +sort l alpha; +sort_ro s by none get {s}*; xrange x - +
 xread streams x 0; xreadgroup group g c noack streams x >; xtrim x maxlen 0; +copy x t; xinfo stream x full count 0
@@ -135,9 +135,7 @@ fn a_request_copies_only_so_much_however_few_elements_hold_it() {
         shard.execute(&encode(&[b"sadd".to_vec(), b"big".to_vec(), vec![member; 43 << 20]]));
     }
     shard.say("set old 1");
-    for line in
-        ["copy big old replace", "rename big old", "sunionstore old big", "zunionstore old 1 big"]
-    {
+    for line in ["copy big old replace", "sunionstore old big", "zunionstore old 1 big"] {
         assert_eq!(refusal(&mut shard, &words(line), WORKER), Some(Refusal::Work), "{line}");
     }
     shard.say("spop big 2");

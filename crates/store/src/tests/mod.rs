@@ -9,6 +9,7 @@ mod expiry_events;
 mod generate;
 mod large_values;
 mod limits;
+mod long_keys;
 mod lua;
 mod model;
 mod observers;
@@ -27,7 +28,7 @@ mod weights;
 use tidemark_command::{Command, Reply, encode_command};
 use tidemark_dpr::WallTime;
 
-use crate::{Changes, Execution, Limits, Loader, ParallelLoader, Store};
+use crate::{Changes, Execution, Limits, Loader, ParallelLoader, SnapshotCursor, Store};
 
 /// A store, its clock and its unsealed changes.
 struct Shard {
@@ -69,7 +70,17 @@ fn load(seed: u64, parts: &[&[u8]]) -> Store {
     if seed.is_multiple_of(2) { joined } else { plain }
 }
 
+fn snapshot_at_rest(store: &Store, budget: usize) -> Vec<u8> {
+    let (mut cursor, mut snapshot) = (store.begin_snapshot(&Changes::default()), Vec::new());
+    while !store.snapshot_step(&mut cursor, &mut snapshot, budget) {}
+    snapshot
+}
+
 impl Shard {
+    fn begin_snapshot(&self) -> SnapshotCursor {
+        self.store.begin_snapshot(&self.changes)
+    }
+
     fn new(seed: u64) -> Shard {
         Shard { store: Store::new(seed), changes: Changes::default(), now_ms: 1 }
     }

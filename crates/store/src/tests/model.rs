@@ -10,7 +10,6 @@ use tidemark_command::Reply;
 
 use super::generate::{Generator, templates};
 use super::{Shard, bulk, encode, load};
-use crate::SnapshotCursor;
 
 const KNOWN: &str = "\
 !set K V; !get K; !append K V; !incrby K I; !debit K I; !del K; !pexpire K T; !pttl K; !persist K
@@ -149,7 +148,7 @@ impl Model {
 
 /// Swaps the store for one that was loaded from its snapshot, under another seed.
 fn reload(shard: &mut Shard, seed: u64) {
-    let (mut cursor, mut snapshot) = (SnapshotCursor::default(), Vec::new());
+    let (mut cursor, mut snapshot) = (shard.begin_snapshot(), Vec::new());
     while !shard.store.snapshot_step(&mut cursor, &mut snapshot, 50) {}
     shard.store = load(seed, &[&snapshot]);
 }

@@ -24,8 +24,7 @@ fn pop(shard: &mut Shard, pop: &str, push: &str) -> Vec<u8> {
 
 /// Hands the shard to an owner that has only its snapshot.
 fn fail_over(shard: &mut Shard, version: u64) {
-    let (mut snapshot, mut cursor) = (Vec::new(), crate::SnapshotCursor::default());
-    while !shard.store.snapshot_step(&mut cursor, &mut snapshot, 4096) {}
+    let snapshot = super::snapshot_at_rest(&shard.store, 4096);
     (shard.store, shard.changes) = (load(version + 7, &[&snapshot]), Changes::default());
     shard.store.begin_version(Version(version));
 }

@@ -14,7 +14,7 @@ use super::{Shard, bulk, encode, in_database, load, words};
 use crate::ParallelLoader;
 use crate::data::Kind;
 use crate::effect::{Effect, Writer};
-use crate::{Limits, Loader, Refusal, SnapshotCursor, Store};
+use crate::{Limits, Loader, Refusal, Store};
 
 const ADDITIONS: &str = "debit K I; hdebit K M I; set K V ifeq V; !watch K M; !unwatch; time
 slowlog reset; hotkeys 0; commandstats reset
@@ -192,7 +192,7 @@ proptest! {
             game.shard.changes.seal();
             let (overlap, budget) = (game.rng.random_range(0..8), game.rng.random_range(0..80));
             game.play(overlap);
-            let (mut cursor, mut snapshot) = (SnapshotCursor::default(), Vec::new());
+            let (mut cursor, mut snapshot) = (game.shard.begin_snapshot(), Vec::new());
             while !game.shard.store.snapshot_step(&mut cursor, &mut snapshot, budget) {
                 game.play(overlap);
             }

@@ -8,7 +8,7 @@ use tidemark_command::permit::{Permit, Rule};
 use tidemark_command::{Reply, SPECS, Sha};
 
 use super::{Shard, bulk, encode, in_database, load, words};
-use crate::{Limits, MAX_WORK, Refusal, SnapshotCursor};
+use crate::{Limits, MAX_WORK, Refusal};
 
 const TIGHT: Limits = Limits { work: 5_000_000, ..Limits::NONE };
 
@@ -325,7 +325,7 @@ fn only_what_was_loaded_outlives_a_flush_and_a_restart() {
     shard.execute(&encode(&["eval", run, "0"]));
     shard.say("flushall");
     let mut snapshot = Vec::new();
-    assert!(shard.store.snapshot_step(&mut SnapshotCursor::default(), &mut snapshot, 1 << 20));
+    assert!(shard.store.snapshot_step(&mut shard.begin_snapshot(), &mut snapshot, 1 << 20));
     shard.store = load(1, &[&snapshot]);
     assert_eq!(shard.execute(&call(loaded)), Reply::Int(1));
     assert_eq!(shard.say("fcall price 0"), Reply::Int(3));

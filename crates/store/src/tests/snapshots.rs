@@ -7,9 +7,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::generate::{Generator, NEWER_TEMPLATES, TEMPLATES, templates};
-use super::{Shard, encode, load};
+use super::{Shard, encode, load, snapshot_at_rest};
 use crate::effect::{Effect, Reader};
-use crate::{SnapshotCursor, Store};
 
 /// How many cells or keys each writer keeps.
 const SIZE: i64 = 200;
@@ -35,6 +34,8 @@ const STEADY_WRITERS: &[&str] = &[
     "del kR; rpush kR a b; del kR; zadd kR N a 1 b; pexpire kR 100000",
     "zadd z0 N mR; rename z0 zN; rename zN z0",
     "rename kO kN; zadd kN N a 1 b",
+    "rpush l N; rename l m; rpush l x; rename m l; ltrim l -200 -1",
+    "rpush l N N; linsert l before N x; lrem l 0 O; lrem l 1 x",
 ];
 
 /// These make the data grow for ever.
@@ -46,6 +47,7 @@ const GROWING_WRITERS: &[&str] = &[
     "sadd s mN",
     "append kR x",
     "set kN N",
+    "rpush tN a b c; rename tN lN",
     "set kN N; hset h fN N; zadd z N mN; rpush l N",
 ];
 
@@ -89,7 +91,7 @@ impl Adversary {
     /// Takes a snapshot in which every other step is undone, with the writes around it.
     fn check_snapshot_through_undos(mut self, budget: usize) {
         let (mut cursor, mut snapshot, mut redo) =
-            (SnapshotCursor::default(), Vec::new(), Vec::new());
+            (self.shard.begin_snapshot(), Vec::new(), Vec::new());
         for step in 0.. {
             let turn = self.turn;
             self.write(if step % 8 == 0 { SIZE as usize } else { 2 });
@@ -113,14 +115,15 @@ impl Adversary {
     /// Takes a snapshot with this many turns after each step, and checks it. It may come to
     /// `most` times the size of a snapshot of the data at rest.
     fn check_snapshot(mut self, budget: usize, turns: usize, most: f64) {
-        let (mut cursor, mut snapshot) = (SnapshotCursor::default(), Vec::new());
-        let (mut data_bytes, mut steps) = (at_rest(&self.shard.store, budget).len(), 0usize);
+        let (mut cursor, mut snapshot) = (self.shard.begin_snapshot(), Vec::new());
+        let (mut data_bytes, mut steps) =
+            (snapshot_at_rest(&self.shard.store, budget).len(), 0usize);
         let writers = self.writers.clone();
         loop {
             let is_done = self.shard.store.snapshot_step(&mut cursor, &mut snapshot, budget);
             steps += 1;
             if is_done || steps.is_power_of_two() {
-                data_bytes = data_bytes.max(at_rest(&self.shard.store, budget).len());
+                data_bytes = data_bytes.max(snapshot_at_rest(&self.shard.store, budget).len());
                 let size = snapshot.len() as f64 / data_bytes as f64;
                 assert!(size < most, "{writers:?}: {size} times the data after {steps} steps");
             }
@@ -135,7 +138,7 @@ impl Adversary {
             let cell = match effect {
                 Effect::Open(_) | Effect::FieldDeadline(..) => continue,
                 Effect::Field(_, name, _) | Effect::Score(name, _) => name.to_vec(),
-                Effect::Element(index, _) => index.to_le_bytes().to_vec(),
+                Effect::Element(index, _) => format!("{index:?}").into_bytes(),
                 _ => Vec::new(),
             };
             assert!(written.insert((key, cell)), "{writers:?}: {effect:?} is written twice");
@@ -143,12 +146,6 @@ impl Adversary {
         let redo = self.shard.changes.seal().0;
         assert_eq!(load(1, &[&snapshot, &redo]).digest(), self.shard.store.digest(), "{writers:?}");
     }
-}
-
-fn at_rest(store: &Store, budget: usize) -> Vec<u8> {
-    let (mut cursor, mut snapshot) = (SnapshotCursor::default(), Vec::new());
-    while !store.snapshot_step(&mut cursor, &mut snapshot, budget) {}
-    snapshot
 }
 
 proptest! {
@@ -180,7 +177,7 @@ proptest! {
     fn a_snapshot_ends_although_its_table_is_replaced_after_every_step(seed in any::<u64>()) {
         let mut rng = StdRng::seed_from_u64(seed);
         let (mut shard, mut snapshot) = (Shard::new(seed), Vec::new());
-        let mut cursor = SnapshotCursor::default();
+        let mut cursor = shard.begin_snapshot();
         let has_ended = (0..1000).any(|turn| {
             shard.say("flushall");
             (0..rng.random_range(5..100)).for_each(|n| _ = shard.say(&format!("set {turn}:{n} v")));
@@ -200,7 +197,7 @@ fn a_long_name_adds_little_to_a_snapshot() {
             for n in 0..10_000 {
                 shard.say(&line.replace('N', &n.to_string()).replace('K', key));
             }
-            at_rest(&shard.store, 1000).len()
+            snapshot_at_rest(&shard.store, 1000).len()
         });
         assert!(long < short + short / 8 + 2 * name.len(), "{line}: {long} against {short}");
     }
@@ -213,7 +210,7 @@ fn a_step_overruns_its_budget_by_one_cell_however_large_they_are() {
         (0..20).for_each(|n| {
             _ = shard.say(&line.replace('N', &format!("{n:1000}").replace(' ', "-")))
         });
-        let (mut cursor, mut is_done) = (SnapshotCursor::default(), false);
+        let (mut cursor, mut is_done) = (shard.begin_snapshot(), false);
         while !is_done {
             let mut step = Vec::new();
             is_done = shard.store.snapshot_step(&mut cursor, &mut step, 100);
@@ -263,6 +260,6 @@ fn a_snapshot_is_no_larger_than_the_log_that_it_replaces() {
         log_bytes += shard.changes.omitted_bytes() + shard.changes.seal().0.len();
     }
     let mut snapshot = Vec::new();
-    assert!(shard.store.snapshot_step(&mut SnapshotCursor::default(), &mut snapshot, usize::MAX));
+    assert!(shard.store.snapshot_step(&mut shard.begin_snapshot(), &mut snapshot, usize::MAX));
     assert!(snapshot.len() <= log_bytes, "{} against {log_bytes}", snapshot.len());
 }

@@ -6,7 +6,7 @@ use tidemark_command::Reply;
 use tidemark_dpr::WallTime;
 
 use super::{Shard, bulk, encode, words};
-use crate::{SnapshotCursor, Store};
+use crate::Store;
 
 fn is_error(reply: &Reply, code: &str) -> bool {
     matches!(reply, Reply::Error(text) if text.starts_with(code))
@@ -102,7 +102,7 @@ fn a_snapshot_step_keeps_to_its_budget_inside_large_collections() {
         (0..3000)
             .for_each(|n| _ = shard.say(&format!("{line} {n}").replace("f ", &format!("{n} "))));
     }
-    let (mut cursor, mut done) = (SnapshotCursor::default(), false);
+    let (mut cursor, mut done) = (shard.begin_snapshot(), false);
     while !done {
         let mut step = Vec::new();
         done = shard.store.snapshot_step(&mut cursor, &mut step, 200);
@@ -121,7 +121,7 @@ fn a_collection_that_looks_empty_during_replay_keeps_its_deadline() {
     }
     // The snapshot holds only b, which the redo removes before it adds anything else.
     let mut snapshot = Vec::new();
-    assert!(shard.store.snapshot_step(&mut SnapshotCursor::default(), &mut snapshot, 1000));
+    assert!(shard.store.snapshot_step(&mut shard.begin_snapshot(), &mut snapshot, 1000));
     let mut loaded = Shard::new(1);
     loaded.store.apply(&[snapshot, shard.changes.seal().0].concat()).unwrap();
     assert_eq!(loaded.say("pexpiretime z"), Reply::Int(500));
@@ -259,7 +259,7 @@ fn signed_zeros_and_a_sets_history_are_the_same_after_undo_recovery_and_restore(
     let (second, undo) = shard.changes.seal();
 
     let (mut snapshot, mut restored) = (Vec::new(), Store::new(1));
-    shard.store.snapshot_step(&mut Default::default(), &mut snapshot, usize::MAX >> 1);
+    shard.store.snapshot_step(&mut shard.begin_snapshot(), &mut snapshot, usize::MAX >> 1);
     for mut key in shard.store.export() {
         let mut effects = Vec::new();
         assert!(key.write(&mut effects, usize::MAX >> 1));

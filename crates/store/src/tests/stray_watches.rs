@@ -46,7 +46,7 @@ fn a_stray_fails_a_transaction_once_its_shard_has_been_loaded_again() {
     watch(&mut shard, 1, on(1, 0));
     shard.now_ms += 5000;
     assert!(runs(&mut shard, on(2, 0)));
-    let (mut cursor, mut snapshot) = (Default::default(), Vec::new());
+    let (mut cursor, mut snapshot) = (shard.begin_snapshot(), Vec::new());
     while !shard.store.snapshot_step(&mut cursor, &mut snapshot, usize::MAX) {}
     shard.store = load(1, &[&snapshot]);
     shard.say("flushall");

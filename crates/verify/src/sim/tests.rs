@@ -127,7 +127,7 @@ mod planted {
         a_key_read_past_its_deadline_is_caught: "read a key past its deadline",
         a_field_read_past_its_deadline_is_caught: "read a field past its deadline",
         a_fields_deadline_lost_in_a_rollback_is_caught: "record no inverse of a field's deadline",
-        a_rename_that_is_not_logged_is_caught: "log no cell of a renamed key",
+        a_snapshot_that_misses_a_renamed_key_is_caught: "snapshot no renamed key",
         a_transaction_counted_twice_is_caught: "count a transaction twice",
         a_doubtful_request_called_not_run_is_caught: "keep no receipt of a refused repeat",
         a_late_attempt_after_a_load_is_caught: "trust a token from before a load",

@@ -274,7 +274,7 @@ fn is_in_the_way(shard: &Shard, node: NodeId, space: &Space, shards: usize) -> b
     if !space.is_short(node) {
         return false;
     }
-    let (files, live) = files_and_live_bytes(shard);
+    let (files, live) = files_and_measured_bytes(shard);
     let mut least_gain = live * SHORT_GAIN;
     if space.is_pressed {
         least_gain = 0.0;
@@ -294,7 +294,7 @@ fn is_in_the_way(shard: &Shard, node: NodeId, space: &Space, shards: usize) -> b
 
 /// The pace that a lack of space calls for. The fastest is not for a snapshot that frees next to nothing.
 fn haste(shard: &Shard, space: &Space) -> u64 {
-    let (files, live) = files_and_live_bytes(shard);
+    let (files, live) = files_and_measured_bytes(shard);
     match nodes_of(shard).any(|node| space.is_short(node)) {
         true if shard.files.full_since.is_some() && files - live > live / 16.0 => {
             URGENT_BYTES_PER_S
@@ -311,8 +311,16 @@ fn is_slow_to_load(shard: &Shard, tuning: &Tuning) -> bool {
         && effects * f64::from(tuning.snapshot_bytes_per_effect) > live
 }
 
-/// The last snapshot tells the size of the live data, unless much has been deleted since.
+/// The last snapshot tells the size of the live data, unless much has been deleted or added since.
 fn files_and_live_bytes(shard: &Shard) -> (f64, f64) {
+    let (files, measured) = files_and_measured_bytes(shard);
+    let memory = shard.memory_bytes() as f64;
+    let growth = shard.files.memory_at_snapshot.map_or(1.0, |it| (memory / it as f64).max(1.0));
+    (files, (measured * growth).min(memory).min(files))
+}
+
+/// The same, but growth is not guessed at. A disk that is short of space must miss no gain.
+fn files_and_measured_bytes(shard: &Shard) -> (f64, f64) {
     let footprint = shard.writer.footprint();
     let live = footprint.snapshot_bytes.min(shard.memory_bytes() as u64);
     ((footprint.snapshot_bytes + footprint.log_bytes) as f64, live as f64)

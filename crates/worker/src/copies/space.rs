@@ -4,7 +4,7 @@
 //! snapshot of its largest shard, and for the filing of its shared logs. Near it, compaction starts early. At it, writes that
 //! may add data wait. Deletions go on, and the snapshot that follows gives their space back.
 //!
-//! A request is let in by its own size. But a short one may write far more, as `COPY` and `RENAME`
+//! A request is let in by its own size. But a short one may write far more, as `COPY` and `SORT`
 //! do. That *excess* is known only once it has run, so it is then held to an [`Allowance`], and undone
 //! if it does not fit. One that adds no data may borrow from the reserve, so long as a snapshot of its
 //! shard still fits afterwards, since that snapshot pays the loan back.

@@ -9,7 +9,7 @@ use tidemark_store::{SnapshotCursor, Store};
 use crate::payload::pack;
 
 /// How far a tap's snapshot has got. It has the keys, and then the chains.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct TapCursor {
     keys: SnapshotCursor,
     has_all_keys: bool,
@@ -17,6 +17,10 @@ pub(crate) struct TapCursor {
 }
 
 impl TapCursor {
+    pub fn new(keys: SnapshotCursor) -> TapCursor {
+        TapCursor { keys, has_all_keys: false, chains: ChainsCursor::default() }
+    }
+
     /// The next chunk, and whether it is the last.
     pub fn step(&mut self, store: &Store, chains: &Chains, bytes: usize) -> (Vec<u8>, bool) {
         let mut effects = Vec::new();

@@ -166,6 +166,20 @@ fn small_busy_shards_do_not_keep_a_large_one_from_being_compacted() {
 }
 
 #[test]
+fn data_that_only_grows_is_not_written_again() {
+    let (mut bench, mut snapshots) = (Bench::new(1, Tuning::default()), Vec::new());
+    for key in 0..3000 {
+        assert!(bench.set(0, key, 16 * KIB));
+        bench.step();
+        snapshots
+            .extend(bench.files(0).into_iter().map(|it| it.0).filter(|it| it.ends_with(".snap")));
+    }
+    snapshots.sort();
+    snapshots.dedup();
+    assert!(snapshots.len() <= 2, "{snapshots:?}");
+}
+
+#[test]
 fn a_snapshot_outlasts_rollbacks_that_undo_nothing_in_its_shard() {
     let mut bench = Bench::new(1, Tuning::default());
     (0..128).for_each(|key| assert!(bench.set(0, key, 64 * KIB)));
@@ -360,7 +374,11 @@ fn keys_that_are_logged_in_short_keep_room_for_a_snapshot_that_has_them_in_full(
     };
     assert!((0..400).take_while(is_taken).count() < 400);
     let (store, mut snapshot) = (&bench.rig.worker.cx.shards.get(SHARD).unwrap().store, Vec::new());
-    assert!(store.snapshot_step(&mut Default::default(), &mut snapshot, usize::MAX));
+    assert!(store.snapshot_step(
+        &mut store.begin_snapshot(&Default::default()),
+        &mut snapshot,
+        usize::MAX
+    ));
     let bytes = bench.file_bytes(0) + snapshot.len() as u64;
     assert!((12 * MIB..24 * MIB).contains(&bytes), "{bytes} bytes with the next snapshot");
 }
@@ -399,8 +417,8 @@ fn one_command_may_log_more_than_its_workers_share_of_the_disk() {
         bench.tell(bench.rig.coordinator, CoordinatorToNode::OthersMayLog(150 * MIB));
         bench.step();
     }
-    assert!(!bench.run(0, &[b"rename", b"k", b"old"]), "the others may be doing the same");
-    for words in [[&b"rename"[..], b"k", b"old"], [b"copy", b"old", b"k"]] {
+    assert!(!bench.run(0, &[b"copy", b"k", b"old"]), "the others may be doing the same");
+    for words in [[&b"copy"[..], b"k", b"old"], [b"copy", b"old", b"older"]] {
         bench.wait(2);
         bench.rig.stamp = bench.rig.view.frontier.stamp();
         assert!(bench.run(0, &words));

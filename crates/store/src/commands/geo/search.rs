@@ -178,7 +178,8 @@ pub fn search(db: &mut Db, mut args: Args, out: &mut Out, form: Form, stores: bo
             items.push(Scored { score: score.unwrap_or(item.score), ..item.clone() });
         }
         let destination = db.key_beside(key, name)?;
-        return zsets::store(db, destination, name == key.name, &items, out);
+        zsets::sort(db, &mut items)?;
+        return zsets::store(db, destination, name == key.name, items, out);
     }
     db.charge(found.len() * (cost::VISIT + query.extras() * 2 * POINT_WORK))?;
     let done = out.array(found.len());

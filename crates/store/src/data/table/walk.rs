@@ -2,7 +2,7 @@
 //! once, and no name twice. [`Table::scan`] must fit its cursor in a number, and so repeats items
 //! when a segment splits; here an item may be a collection of gigabytes.
 
-use super::{Bucket, LOOK_AHEAD, Table};
+use super::{Bucket, Key, LOOK_AHEAD, Table};
 
 /// One past the highest top half of a hash.
 const END: u64 = 1 << 32;
@@ -27,6 +27,12 @@ struct Pause {
 impl Walk {
     pub fn is_done(&self) -> bool {
         self.top == END
+    }
+
+    /// Whether it is past where an item of this key would be.
+    pub fn has_passed(&self, key: Key) -> bool {
+        let top = u64::from(key.top());
+        top < self.top || self.pauses.iter().any(|it| top < it.end && key.tag() <= it.last_tag)
     }
 }
 

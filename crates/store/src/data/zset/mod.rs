@@ -6,6 +6,7 @@ mod pile;
 use std::ops::Range;
 
 use self::pile::Pile;
+pub use self::pile::{Union, sort_scored};
 use super::table::Bucket;
 use super::tree::{Handle, Lead, Moved, Pay, Tree};
 use super::{Key, Place, Region, Score, Scored, Table, Text, Walk, prefetch, same};

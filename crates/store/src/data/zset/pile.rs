@@ -19,11 +19,14 @@ pub struct Pile {
     vacant: Vec<Handle>,
     /// Members' hashes, names and new scores, oldest first.
     waiting: Vec<(u64, Text, Option<Score>)>,
+    /// What a member's score becomes when it is given another, if not simply that.
+    combine: Option<fn(Score, f64) -> Score>,
 }
 
 impl Pile {
     fn new(region: &Region) -> Box<Pile> {
-        Box::new(Pile { items: Arena::new(region), vacant: Vec::new(), waiting: Vec::new() })
+        let (vacant, waiting) = Default::default();
+        Box::new(Pile { items: Arena::new(region), vacant, waiting, combine: None })
     }
 
     /// Makes the changes that wait. Takes and returns the bytes of names that are kept apart.
@@ -46,7 +49,10 @@ impl Pile {
                     && self.items[it.handle.index()].member.compare(&name).is_eq()
             });
             match (found.map(|(place, member)| (place, member.handle)), score) {
-                (Some((_, handle)), Some(score)) => self.items[handle.index()].score = score,
+                (Some((_, handle)), Some(new)) => {
+                    let score = &mut self.items[handle.index()].score;
+                    *score = self.combine.map_or(new, |combine| combine(*score, new.get()));
+                }
                 (Some((place, handle)), None) => {
                     heap_bytes -= self.take(handle).member.heap_bytes();
                     members.remove(place);
@@ -83,12 +89,42 @@ impl Pile {
         let mut sorted = Vec::with_capacity(self.items.len() - self.vacant.len());
         let items = self.items.into_values().zip((0..).map(Handle::at));
         sorted.extend(items.filter(|(item, _)| item.score != Scored::VACANT.score));
-        // Comparing numbers alone takes no branches.
-        sorted.sort_unstable_by_key(|(item, _)| item.score.order());
-        for tied in sorted.chunk_by_mut(|(a, _), (b, _)| a.score.order() == b.score.order()) {
-            tied.sort_unstable_by(|(a, _), (b, _)| a.member.compare(&b.member));
-        }
+        sort_scored(&mut sorted, |(item, _)| item);
         sorted
+    }
+}
+
+/// Puts things in the order that their items have in a sorted set.
+#[inline]
+pub fn sort_scored<T>(things: &mut [T], item: impl Fn(&T) -> &Scored) {
+    // Comparing numbers alone takes no branches.
+    let order = |thing: &T| item(thing).score.order();
+    things.sort_unstable_by_key(order);
+    for tied in things.chunk_by_mut(|a, b| order(a) == order(b)) {
+        tied.sort_unstable_by(|a, b| item(a).member.compare(&item(b).member));
+    }
+}
+
+/// Distinct members, each with the scores that it has been given combined.
+pub struct Union(Zset);
+
+impl Union {
+    pub fn new(seed: u64, region: &Region, combine: fn(Score, f64) -> Score) -> Union {
+        let mut zset = Zset::new(seed, region);
+        zset.pile.insert(Pile::new(region)).combine = Some(combine);
+        Union(zset)
+    }
+
+    #[inline]
+    pub fn add(&mut self, member: &[u8], score: Score) {
+        self.0.assign_unsorted(member, Some(score));
+    }
+
+    /// In no order.
+    pub fn into_items(mut self) -> Vec<Scored> {
+        let mut pile = self.0.pile.take().expect("it is never sorted");
+        pile.catch_up(&mut self.0.members, self.0.heap_bytes);
+        pile.items.into_values().collect()
     }
 }
 
@@ -102,6 +138,23 @@ impl Zset {
         pile.waiting.push((key.hash, Text::hashed(key), score));
         if pile.waiting.len() == MAX_WAITING {
             self.heap_bytes = pile.catch_up(&mut self.members, self.heap_bytes);
+        }
+    }
+
+    /// Gives a new set these members, which are distinct and in order.
+    pub fn fill(&mut self, items: Vec<Scored>) {
+        let mut placed = Vec::with_capacity(items.len());
+        let hashed = items.into_iter().map(|Scored { score, member }| {
+            let (member, hash) = member.into_hashed(self.members.seed());
+            self.heap_bytes += member.heap_bytes();
+            (Scored { score, member }, hash)
+        });
+        self.order.fill(hashed.collect(), |hash, handle| placed.push((hash, handle)));
+        for (at, &(hash, handle)) in placed.iter().enumerate() {
+            if let Some(&(ahead, _)) = placed.get(at + AHEAD) {
+                self.members.prefetch_bucket(ahead);
+            }
+            self.members.insert(hash, Member::new(hash, handle));
         }
     }
 
