@@ -333,6 +333,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 850 | [A new leader within the lease](850-a-leader-within-the-lease.md) |
 | 851 | [A late store is left at once](851-a-late-store-is-left-at-once.md) |
 | 852 | [What a short lease shortens](852-what-a-short-lease-shortens.md) |
+| 860 | [Queues stay at the client](860-queues-stay-at-the-client.md) |
 
 ## Bugs
 

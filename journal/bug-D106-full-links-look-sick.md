@@ -1,6 +1,6 @@
 # D106. A machine whose network is full is taken for a sick one
 
-**Open.** Nothing committed is lost, and no answer was wrong.
+**Fixed** by [a throttle, and no rollback for slowness](860-queues-stay-at-the-client.md). Nothing committed was lost, and no answer was wrong. What follows is from before that.
 
 **How it showed.** All of these were [on many machines](300-mirrors-on-many-machines.md), with no fault injected.
 
@@ -35,4 +35,4 @@ It would also have excused a sick machine whose fault began just as another's en
 **A hot shard is no longer taken for a fault.** A late machine is excused if it [finishes far more work](583-overload-by-work-finished.md) than it did while prompt, and than most machines do.
 The case `D106_a_hot_shard_gets_machines_called_sick_in_turn.py` guards that. What is left is a load that creeps up, one that is nearly even, and a link that a gateway, copies or a coordinator fill. The runs on many machines above may be of those kinds.
 
-**Test.** `machines_are_not_blamed_in_turn_for_a_load_that_fills_their_links` is expected to fail. It shows the alarms in the simulator, with a delay that follows one shard and no rise in its work. It does not show the rollbacks.
+**Test.** `machines_are_not_blamed_in_turn_for_a_load_that_fills_their_links`, and the other stories in `sim/tests/overload.rs`.

@@ -32,6 +32,7 @@ impl<T> Core<T> {
     /// [`Event::Received`], for a driver that only lends the bytes.
     pub fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]) {
         self.latest = now.time;
+        self.pacing.turn += 1;
         self.suspensions.watch(now, self.max_exposure);
         self.attendance.watch(now);
         if !self.channels.claims(link, bytes, &mut self.links, || None) {
@@ -91,6 +92,7 @@ impl<T> Core<T> {
                 match decode(message)? {
                     WorkerToClient::ChainClosed(closed) => self.handle_chain_closed(now, closed),
                     WorkerToClient::Hops(size) => advice = Some(size),
+                    WorkerToClient::Grant(grant) => self.handle_grant(now, peer, link, grant),
                     WorkerToClient::Wake(waiter) => self.handle_wake(link, waiter),
                     WorkerToClient::ListingAge(number, age) => self.posted.note_age(number, age),
                     WorkerToClient::Clients(number, lines) if number > self.posted.list.0 => {

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use tidemark_dpr::cache::prefetch_bytes;
 use tidemark_dpr::{Epoch, MAX_SLOTS, Time};
+use tidemark_proto::Busy;
 
 use super::lists::{List, Nodes};
 use super::peers::PeerId;
 use super::table::{Key, Ticket};
 
-const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -221,9 +221,9 @@ impl Lane {
     }
 
     /// The shard said `Busy`. Returns how long to pause, unless the lane is paused already.
-    pub fn refused(&mut self) -> Option<Duration> {
+    pub fn refused(&mut self, why: Busy) -> Option<Duration> {
         self.paused_until.is_none().then(|| {
-            let pause = FIRST_PAUSE * (1 << self.refusals.min(8));
+            let pause = why.wait() * (1 << self.refusals.min(8));
             self.refusals = self.refusals.wrapping_add(1);
             pause.min(LONGEST_PAUSE)
         })

@@ -3,7 +3,7 @@
 //! A session that has been handed in is always in one of three places:
 //!
 //! - *in flight* on a link, in one of its shard's slots;
-//! - *in a lane*, waiting for its shard to have room, a route, or an end to being busy;
+//! - *in a lane*, waiting for its shard to have room, a route, a grant, or an end to being busy;
 //! - *parked* until the view changes, a mirror answers or its turn comes, with all that wait for the same thing.
 //!
 //! `advance` is the one function that chooses among them. Every event that could change its choice
@@ -25,6 +25,7 @@ mod listener;
 mod lists;
 mod meter;
 mod mirrors;
+mod pacing;
 mod path_checks;
 mod peers;
 mod postings;
@@ -51,6 +52,7 @@ pub use listener::{Heard, Listener};
 use lists::{Groups, Nodes};
 use meter::Meter;
 use mirrors::Mirrors;
+use pacing::Pacing;
 use path_checks::PathChecks;
 use peers::Peers;
 pub use postings::CLIENTS_SHARD;
@@ -84,6 +86,7 @@ pub struct Core<T> {
     channels: Channels,
     subscription: Subscription,
     peers: Peers,
+    pacing: Pacing,
     probes: Probes,
     path_checks: Option<PathChecks>,
     table: Table<T>,
@@ -130,6 +133,7 @@ impl<T> Core<T> {
             channels: Channels::new(Role::Client),
             subscription: Subscription::new(seeds),
             peers: Peers::new(client_id),
+            pacing: Pacing::default(),
             probes: Probes::default(),
             path_checks: None,
             table: Table::new(),
@@ -379,6 +383,7 @@ impl<T> Core<T> {
         let links = [
             self.subscription.next_deadline(),
             self.peers.next_deadline(),
+            self.pacing.next_deadline(),
             self.probes.next_deadline(),
             self.peers.tunnels.next_deadline(),
             self.channels.next_deadline(),
@@ -403,6 +408,7 @@ impl<T> Core<T> {
             self.end_pause(shard);
             freed.push(shard);
         }
+        self.tick_pacing(now);
         freed.into_iter().for_each(|shard| self.pump(now, shard));
         if self.turn_at.take_if(|at| *at <= now).is_some() {
             self.give_turns(now);

@@ -20,6 +20,7 @@ use tidemark_proto::{
 };
 
 use super::entries::Entries;
+use super::pacing::Allowance;
 
 const FIRST_RECONNECT: Duration = Duration::from_millis(1);
 const LONGEST_RECONNECT: Duration = Duration::from_millis(100);
@@ -60,6 +61,7 @@ struct Peer {
     abandoned_bytes: usize,
     releases: Vec<Release>,
     releases_go_at: Time,
+    allowance: Option<Box<Allowance>>,
     two_hops: TwoHops,
 }
 
@@ -141,6 +143,7 @@ impl Peers {
                 abandoned_bytes: 0,
                 releases: Vec::new(),
                 releases_go_at: Time(0),
+                allowance: None,
                 two_hops: TwoHops::default(),
             }))
         })
@@ -186,6 +189,12 @@ impl Peers {
     #[inline]
     pub fn open_link(&self, id: PeerId) -> Option<Link> {
         self.peers.get(id.0)?.link
+    }
+
+    /// The place for it, unless the peer has been forgotten.
+    #[inline(always)]
+    pub fn allowance(&mut self, id: PeerId) -> Option<&mut Option<Box<Allowance>>> {
+        Some(&mut self.peers.get_mut(id.0)?.allowance)
     }
 
     pub fn at(&self, link: Link) -> Option<PeerId> {
@@ -332,6 +341,7 @@ impl Peers {
         let peer = self.peer(id);
         peer.hang_up(links);
         peer.releases.clear();
+        peer.allowance = None;
         peer.abandoned_bytes = 0;
         peer.failures = peer.failures.saturating_add(1);
         reconnect_delay(peer.failures - 1)

@@ -11,7 +11,7 @@ use tidemark_dpr::{
     Attempt, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Part, RanAt, SessionId, ShardId,
     Standing, Time, Version,
 };
-use tidemark_proto::{ClientToWorker, Link, Outcome, Reply, ReplyLimit, Request, TokenClaim};
+use tidemark_proto::{Busy, ClientToWorker, Link, Outcome, Reply, ReplyLimit, Request, TokenClaim};
 
 use super::chains::one_chain_claim;
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Run, Ticket, Until};
@@ -108,7 +108,10 @@ impl<T> Core<T> {
         {
             return self.park(key, Until::Decided);
         }
-        if lane.admits(has_ticket) && self.attendance.absence.is_none() {
+        if lane.admits(has_ticket)
+            && self.attendance.absence.is_none()
+            && self.pacing.allows(now, &mut self.peers, lane, run.shard)
+        {
             return self.send(now, key);
         }
         run.waits_since.get_or_insert(self.subscription.cut_bits(run.shard));
@@ -226,7 +229,12 @@ impl<T> Core<T> {
         };
         let route = lane.route.expect("the lane admitted it");
         let link = self.peers.link(now, route.peer, &mut self.links);
-        request.encode(self.links.request(link));
+        let out = self.links.request(link);
+        let start = out.len();
+        request.encode(out);
+        if let Some(Some(allowance)) = self.peers.allowance(route.peer) {
+            allowance.spend(now, self.pacing.turn, out.len() - start);
+        }
         lane.in_flight += 1;
         *place = Place::InFlight(link, request.worldline);
     }
@@ -270,11 +278,12 @@ impl<T> Core<T> {
         if waits_alone && !(run.kind == Kind::Native && run.is_doubtful()) {
             return self.defer(now, shard, key);
         }
-        if outcome == Outcome::Busy || waits_alone || is_behind {
+        let busy = if let Outcome::Busy(why) = outcome { Some(why) } else { None };
+        if let Some(why) = busy.or((waits_alone || is_behind).then_some(Busy::NotServing)) {
             *place = Place::InLane;
             run.waits_since.get_or_insert(self.subscription.cut_bits(shard));
             lane.push(&mut self.lane_nodes, key, run.ticket);
-            if let Some(pause) = lane.refused() {
+            if let Some(pause) = lane.refused(why) {
                 self.pause(shard, now + pause);
             }
             return;
@@ -327,7 +336,7 @@ impl<T> Core<T> {
             Outcome::Invalid => {
                 self.complete(key, Err(Failure::Invalid(String::from_utf8_lossy(body).into())));
             }
-            Outcome::Busy | Outcome::Deferred => unreachable!("it waits to be sent again"),
+            Outcome::Busy(_) | Outcome::Deferred => unreachable!("it waits to be sent again"),
             Outcome::Streamed(_) | Outcome::Held => unreachable!("they are dealt with above"),
         }
         self.pump(now, shard);
@@ -448,7 +457,10 @@ impl<T> Core<T> {
     #[inline(never)]
     fn send_queued(&mut self, now: Time, shard: ShardId) {
         while self.attendance.absence.is_none()
-            && let Some(key) = self.lanes[shard.index()].pop_ready(&mut self.lane_nodes)
+            && let lane = &mut self.lanes[shard.index()]
+            && lane.has_queue()
+            && self.pacing.allows(now, &mut self.peers, lane, shard)
+            && let Some(key) = lane.pop_ready(&mut self.lane_nodes)
         {
             self.advance(now, key);
         }

@@ -19,8 +19,8 @@ use tidemark_client::{
 use tidemark_command::Command;
 use tidemark_dpr::{ClientId, ClusterId, Recovery, Version, WallTime};
 use tidemark_proto::{
-    BadToken, Change, ClientToWorker, Date, EraId, Eras, Event, Feed, Frame, Frames, Link, Links,
-    Made, Outcome, Phase, TokenKey, Trust, View, WorkerToClient,
+    BadToken, Busy, Change, ClientToWorker, Date, EraId, Eras, Event, Feed, Frame, Frames, Link,
+    Links, Made, Outcome, Phase, TokenKey, Trust, View, WorkerToClient,
 };
 use tidemark_runtime::Hub;
 use tidemark_store::{Changes, Store};
@@ -55,7 +55,7 @@ impl Worker {
             Frame::Request(_) if self.is_silent => self.has_ignored_one = true,
             Frame::Request(request) => request.reply(links.out(link), |out| {
                 if self.is_busy || request.worldline != self.view.frontier.worldline {
-                    return Outcome::Busy;
+                    return Outcome::Busy(Busy::NotServing);
                 }
                 if self.is_forgetful {
                     return Outcome::Stale;

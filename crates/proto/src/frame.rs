@@ -10,6 +10,8 @@ use tidemark_dpr::{Attempt, Edge, MAX_SLOTS, SessionId, ShardId, Stamp, Version,
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use crate::Busy;
+
 /// The most that one request's commands may take.
 pub const MAX_REQUEST_BYTES: usize = 64 << 20;
 /// The most that any frame may take.
@@ -179,9 +181,8 @@ pub enum Outcome {
     Ran(Version),
     /// It ran, and its shard's mirror may yet lack it. The body ends with its [`Parts`](crate::Parts).
     Streamed(Version),
-    /// Not now: the shard is at a bound, or elsewhere, or in another world-line, or has no lease.
-    /// A worker queues nothing. The client waits a little, or for a newer view, and asks again.
-    Busy,
+    /// Not now. A worker queues nothing. The client waits a little, or for a newer view, and asks again.
+    Busy(Busy),
     /// The real reply will follow. This one only lets the link send its next batch meanwhile.
     Held,
     /// Not now, though the shard serves others: this request is long, and long ones have had their
@@ -350,7 +351,7 @@ impl<'a> RequestFrame<'a> {
             Outcome::Ran(version) => (0, version.0),
             Outcome::Streamed(version) => (13, version.0),
             Outcome::Held => (14, 0),
-            Outcome::Busy => (1, 0),
+            Outcome::Busy(why) => (1, why as u64),
             Outcome::OutOfMemory => (2, 0),
             Outcome::Stale => (3, 0),
             Outcome::Invalid => (4, 0),
@@ -383,7 +384,7 @@ impl<'a> Reply<'a> {
         let (head, body) = Head::ref_from_prefix(frame).ok()?;
         let outcome = match head.code {
             0 => Outcome::Ran(Version(head.version.get())),
-            1 => Outcome::Busy,
+            1 => Outcome::Busy(Busy::of(head.version.get())?),
             2 => Outcome::OutOfMemory,
             3 => Outcome::Stale,
             4 => Outcome::Invalid,

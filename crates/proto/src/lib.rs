@@ -14,6 +14,7 @@ mod copy_quorum;
 mod eras;
 mod frame;
 mod functions;
+mod grant;
 mod health;
 mod join;
 mod leb128;
@@ -55,6 +56,7 @@ pub use frame::{
     Pieces, Reply, ReplyLimit, Request, RequestFrame, TokenClaim, count_replies, whole_frames,
 };
 pub use functions::{FunctionsHeld, FunctionsOffer};
+pub use grant::{Busy, Grant};
 pub use health::{GatewayReport, Lateness, PathProbe, Probe};
 pub use join::{DiskOrigin, Join};
 pub use links::{Action, Class, Event, Link, Links, Trust, entry};

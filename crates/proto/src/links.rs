@@ -13,8 +13,9 @@ use tidemark_dpr::Incarnation;
 use crate::Message;
 
 /// Batches of requests that a link may have unanswered. What is written meanwhile makes up the
-/// next, so a network or a worker that slows down is sent fewer packets, and fuller ones.
-const MAX_BATCHES_IN_FLIGHT: usize = 2;
+/// next, so a network or a worker that slows down is sent fewer packets, and fuller ones. Half of them
+/// may be waiting for a mirror.
+const MAX_BATCHES_IN_FLIGHT: usize = 4;
 /// The same for an urgent link, whose other end may take several of this end's turns over one of its own.
 const MAX_URGENT_BATCHES_IN_FLIGHT: usize = 16;
 

@@ -13,11 +13,11 @@ use tidemark_dpr::{
 
 use crate::{
     Ack, BackupAsk, BackupPart, Census, ChainClosed, ClusterStatus, Deletions, Detour, Dispute,
-    Feed, Figures, FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Job, Join, KeptOffer,
-    LastReports, Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream, Outline, Point,
-    Probe, ProgressReport, Published, Readings, RenewalRequest, RestoreId, RestoreStep, Revision,
-    Risk, SavedReports, Show, StepResults, Steps, StopMirror, Survey, Term, ToMirror, Verdict,
-    WaiterId, WorkerId,
+    Feed, Figures, FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Grant, Job, Join,
+    KeptOffer, LastReports, Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream,
+    Outline, Point, Probe, ProgressReport, Published, Readings, RenewalRequest, RestoreId,
+    RestoreStep, Revision, Risk, SavedReports, Show, StepResults, Steps, StopMirror, Survey, Term,
+    ToMirror, Verdict, WaiterId, WorkerId,
 };
 
 macro_rules! kinds {
@@ -149,6 +149,7 @@ pub enum WorkerToClient {
     Figures(Figures),
     /// Among the replies: come in two hops, through an entry to a group of this size. Or else directly.
     Hops(Option<GroupSize>),
+    Grant(Grant),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +166,9 @@ pub enum WorkerToWorker {
     /// After `JobsFor`.
     FunctionsOffer(FunctionsOffer),
     FunctionsHeld(FunctionsHeld),
+    /// Among the jobs. The replica host sends this time straight back, in an `Echo`.
+    Ping(Time),
+    Echo(Time),
 }
 
 /// From a worker, unless it says otherwise.

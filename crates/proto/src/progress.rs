@@ -65,6 +65,8 @@ pub struct ProgressReport {
     pub lacks_lease: bool,
     /// The shortest lease that would not have lapsed before the grants that it has had since its last report.
     pub renewal_took: Duration,
+    /// It is slowing its clients, since its network seems to be full.
+    pub is_throttling: bool,
     /// Sent with `states`: the replica hosts to which a link has broken, and that have answered no probe since.
     pub unreached_hosts: Option<Vec<WorkerId>>,
     /// Sent with `states`: the last report of each gateway that it has lately fed, with its age.
@@ -174,8 +176,6 @@ pub struct ShardState {
     pub is_persisting: bool,
     pub chains: ChainCounts,
     pub mirroring: Mirroring,
-    /// Of the requests that have lately run, and their replies.
-    pub bytes_per_s: u64,
     /// `keys`, by database.
     pub databases: Vec<KeyCount>,
 }

@@ -11,9 +11,9 @@ use tidemark_dpr::{
     WallTime, WorldLine,
 };
 use tidemark_proto::{
-    BadToken, Basis, Change, ClientToWorker, Date, EraId, Feed, Frame, FrameError, Frames, Made,
-    Message, OperatorToCoordinator, Outcome, Point, Release, Reply, ReplyLimit, Request, Revision,
-    Settings, Step, Token, TokenClaim, TokenKey, TrustedToWorker, Uptime, WorkerToClient,
+    BadToken, Basis, Busy, Change, ClientToWorker, Date, EraId, Feed, Frame, FrameError, Frames,
+    Made, Message, OperatorToCoordinator, Outcome, Point, Release, Reply, ReplyLimit, Request,
+    Revision, Settings, Step, Token, TokenClaim, TokenKey, TrustedToWorker, Uptime, WorkerToClient,
     whole_frames,
 };
 
@@ -47,7 +47,7 @@ prop_compose! {
 
 fn outcome() -> impl Strategy<Value = Outcome> {
     let refusals = &[
-        Outcome::Busy,
+        Outcome::Busy(Busy::NotServing),
         Outcome::Deferred,
         Outcome::OutOfMemory,
         Outcome::Refused,

@@ -14,6 +14,7 @@ use tidemark_store::Audience;
 
 use super::WorkerConfig;
 use super::disk::{DiskTask, Inventory, Work};
+use super::grants::Grants;
 use super::mirrors::Holds;
 use super::shard::{Garbage, Shards};
 
@@ -79,6 +80,7 @@ pub(super) struct Context {
     /// By link index. A later link may reuse an index, so each entry names its own.
     visitors: Vec<Option<(Link, Visitor)>>,
     pub holds: Holds,
+    pub grants: Grants,
     pub uplink: Uplink,
     pub disk: DiskQueue,
     pub garbage: Garbage,
@@ -123,6 +125,7 @@ impl Context {
             links: Links::default(),
             visitors: Vec::new(),
             holds: Holds::default(),
+            grants: Grants::new(config.tuning.grants),
             uplink: Uplink::new(&config.coordinators, config.relays.clone(), config.disk.cluster),
             disk: DiskQueue {
                 tasks: VecDeque::new(),

@@ -16,12 +16,9 @@ const LOAD_SPAN: Duration = Duration::from_secs(1);
 pub(super) struct LoadMeter {
     /// Since `since`. A unit is about a cache miss.
     units: u64,
-    /// Likewise, of the requests that ran.
-    bytes: u64,
     since: Option<Time>,
     observed: Duration,
     per_s: f64,
-    bytes_per_s: f64,
 }
 
 impl LoadMeter {
@@ -30,8 +27,7 @@ impl LoadMeter {
 
     /// Counts a request that waited for `prefetches` and moved `bytes`.
     #[inline]
-    pub fn add(&mut self, prefetches: u8, bytes: usize, has_run: bool) {
-        self.bytes += bytes as u64 * u64::from(has_run);
+    pub fn add(&mut self, prefetches: u8, bytes: usize) {
         // The later stages are of sorted sets, which also have more to do once they run.
         let waits = u64::from(prefetches) * 3 / 2;
         self.units += Self::OF_A_REQUEST + waits + (bytes / Self::BYTES_A_UNIT) as u64;
@@ -54,18 +50,12 @@ impl LoadMeter {
     pub fn review(&mut self, now: Time, is_serving: bool) -> u64 {
         let since = std::mem::replace(&mut self.since, is_serving.then_some(now));
         let units = std::mem::take(&mut self.units);
-        let bytes = std::mem::take(&mut self.bytes) as f64;
         if let Some(span) = since.map(|since| now - since).filter(|span| !span.is_zero()) {
             self.observed = (self.observed + span).min(LOAD_SPAN).max(span);
-            for (rate, sum) in [(&mut self.per_s, units as f64), (&mut self.bytes_per_s, bytes)] {
-                *rate += (sum - *rate * span.as_secs_f64()) / self.observed.as_secs_f64();
-            }
+            self.per_s +=
+                (units as f64 - self.per_s * span.as_secs_f64()) / self.observed.as_secs_f64();
         }
         units
-    }
-
-    pub fn bytes_per_s(&self) -> u64 {
-        self.bytes_per_s as u64
     }
 
     pub fn load(&self, worker: &TurnMeter) -> Option<Load> {
@@ -169,7 +159,7 @@ mod tests {
             (TurnMeter::default(), [(); 2].map(|()| LoadMeter::default()));
         for (shard, requests) in shards.iter_mut().zip([100, 300]) {
             shard.review(Time(0), true);
-            (0..requests).for_each(|_| shard.add(0, 0, true));
+            (0..requests).for_each(|_| shard.add(0, 0));
         }
         worker.note_work(Duration::from_millis(500));
         let now = Time(0) + Duration::from_secs(1);

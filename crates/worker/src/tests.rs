@@ -10,10 +10,10 @@ use tidemark_dpr::{
 use tidemark_log::{MemDisk, SharedLogLimits, Writer};
 use tidemark_proto::channels::{Arrival, Channels, Role};
 use tidemark_proto::{
-    Action, BackupAsk, BackupPart, ClientToWorker, CoordinatorToNode, Feed, Frame, Frames, Layout,
-    Member, Message, Node, NodeToCoordinator, Outcome, Phase, Placement, Release, RenewalRequest,
-    ReplyLimit, Request, Restore, RestoreId, Revision, Settings, TokenClaim, TokenKey, Trust,
-    TrustedToWorker, View, WorkerId, WorkerToClient, WorkerToWorker,
+    Action, BackupAsk, BackupPart, Busy, ClientToWorker, CoordinatorToNode, Feed, Frame, Frames,
+    Layout, Member, Message, Node, NodeToCoordinator, Outcome, Phase, Placement, Release,
+    RenewalRequest, ReplyLimit, Request, Restore, RestoreId, Revision, Settings, TokenClaim,
+    TokenKey, Trust, TrustedToWorker, View, WorkerId, WorkerToClient, WorkerToWorker,
 };
 
 use super::*;
@@ -525,7 +525,13 @@ fn a_request_that_is_meant_for_another_process_is_not_run() {
     rig.tell(rig.visitor, ClientToWorker::RequestsFor(Incarnation(2)));
     let frames = [rig.request(1, "incr coins"), rig.request(2, "get coins")];
     let outcomes = rig.turn(Time(0), &frames);
-    assert!(matches!(outcomes[..], [(Outcome::Busy, _), (Outcome::Busy, _)]), "{outcomes:?}");
+    assert!(
+        matches!(
+            outcomes[..],
+            [(Outcome::Busy(Busy::NotServing), _), (Outcome::Busy(Busy::NotServing), _)]
+        ),
+        "{outcomes:?}"
+    );
     rig.tell(rig.visitor, ClientToWorker::RequestsFor(Incarnation(1)));
     assert_eq!(rig.ask(2, "incr coins"), Some(Reply::Int(1)));
 }
@@ -660,7 +666,9 @@ fn behind_a_write_that_passes_the_bound_short_ones_get_a_share_and_long_ones_wai
     assert!(matches!(outcome(1, &set(2 << 20)), Outcome::Ran(_)));
     assert_eq!(outcome(2, &set(2 << 20)), Outcome::Deferred);
     let append = format!("append log {}", "x".repeat(10_000));
-    let ran = (2..100).take_while(|&number| outcome(number, &append) != Outcome::Busy).count();
+    let ran = (2..100)
+        .take_while(|&number| outcome(number, &append) != Outcome::Busy(Busy::Uncommitted))
+        .count();
     assert!((10..15).contains(&ran), "{ran}");
 }
 
@@ -701,7 +709,8 @@ fn a_turn_ends_however_many_short_requests_it_brings() {
     rig.ask(1, &format!("sadd set {}", "a".repeat(10_000)));
     let frames: Vec<_> = (2..2000).map(|n| rig.request(n, "sscan set 0 match *b")).collect();
     let replies = rig.turn(Time(0), &frames);
-    let ran = replies.iter().filter(|(outcome, _)| *outcome != Outcome::Busy).count();
+    let ran =
+        replies.iter().filter(|(outcome, _)| *outcome != Outcome::Busy(Busy::TurnSpent)).count();
     assert!((100..1000).contains(&ran), "{ran}");
 }
 

@@ -1,7 +1,6 @@
 """P143: a busy machine is not called sick. P21: there is no rollback without a fault.
 
 Trigger: six machines with links of 20 Mbit/s. Clients begin to write more to one shard than its owner's link can copy.
-This guards the part of the bug that is fixed, where a machine is late because its own shards' load has risen.
 
 The control has fast links.
 """

@@ -4,7 +4,7 @@ use tidemark_client_core::{Call, Completion, Failure, Mode};
 use tidemark_dpr::{
     Attempt, Edge, Incarnation, NodeId, Recovery, Session, ShardId, Stamp, Version, WorldLine,
 };
-use tidemark_proto::{Change, Outcome, Request};
+use tidemark_proto::{Busy, Change, Outcome, Request};
 
 use crate::script::{Script, Sent, ran};
 
@@ -125,7 +125,7 @@ fn a_new_epoch_or_a_new_process_puts_requests_in_doubt() {
 
 #[test]
 fn a_doubtful_request_is_never_reported_as_not_run() {
-    for refusal in [Outcome::Busy, Outcome::OutOfMemory] {
+    for refusal in [Outcome::Busy(Busy::NotServing), Outcome::OutOfMemory] {
         let mut script = Script::new();
         let (_, second) = doubtful(&mut script, 2);
         script.answer(second, refusal);
@@ -176,7 +176,7 @@ fn a_request_whose_every_attempt_was_refused_did_not_run() {
     script.start(0, Mode::Native, script.in_ms(1));
     script.start(1, Mode::Native, None);
     let sent = script.sent();
-    script.answer(sent[0], Outcome::Busy);
+    script.answer(sent[0], Outcome::Busy(Busy::NotServing));
     script.answer(sent[1], Outcome::OutOfMemory);
     script.pass(1);
     assert_eq!([script.failure(), script.failure()], [Failure::OutOfMemory, Failure::NotRun]);

@@ -7,7 +7,7 @@ use tidemark_dpr::{
     Attempt, ClusterId, Edge, Position, Session, SessionId, ShardId, Stamp, Version, WorldLine,
 };
 use tidemark_proto::{
-    ClientToWorker, Outcome, Phase, Release, ReplyLimit, TokenClaim, TrustedToWorker,
+    Busy, ClientToWorker, Outcome, Phase, Release, ReplyLimit, TokenClaim, TrustedToWorker,
 };
 
 use crate::script::{Script, ran, worker};
@@ -46,9 +46,10 @@ fn requests_beyond_the_slots_wait_in_order_and_a_reused_slot_has_a_higher_serial
     assert_eq!(first.len(), 1024);
     script.answer(first[100], ran(1));
     let mut later = vec![script.one_sent()];
-    // The link now has two batches out, so the rest go only when the first is wholly answered.
-    first[101..].iter().chain(&first[..100]).for_each(|&earlier| script.answer(earlier, ran(1)));
-    later.extend(script.sent());
+    for &earlier in first[101..].iter().chain(&first[..100]) {
+        script.answer(earlier, ran(1));
+        later.extend(script.sent());
+    }
     assert_eq!(later.len(), 6);
     for ((earlier, later), &session) in first[100..].iter().zip(later).zip(&ids[1024..]) {
         let next = later.request;
@@ -59,14 +60,14 @@ fn requests_beyond_the_slots_wait_in_order_and_a_reused_slot_has_a_higher_serial
 }
 
 #[test]
-fn behind_two_unanswered_batches_requests_gather_and_hold_up_no_other_worker() {
+fn behind_four_unanswered_batches_requests_gather_and_hold_up_no_other_worker() {
     let mut script = Script::new();
     let mut send = |count: usize| {
         (0..count).for_each(|_| script.start(0, Mode::Native, None));
         script.sent()
     };
-    let batches = [2, 1, 3, 4].map(&mut send);
-    assert_eq!(batches.each_ref().map(Vec::len), [2, 1, 0, 0]);
+    let batches = [2, 1, 1, 1, 3, 4].map(&mut send);
+    assert_eq!(batches.each_ref().map(Vec::len), [2, 1, 1, 1, 0, 0]);
     script.session_after(&[(1, 1)]);
     script.answer(batches[0][0], ran(1));
     assert_eq!(script.sent().len(), 0);
@@ -78,7 +79,7 @@ fn behind_two_unanswered_batches_requests_gather_and_hold_up_no_other_worker() {
 fn a_busy_shard_is_probed_by_one_request_at_growing_intervals_and_holds_up_no_other() {
     let mut script = Script::new();
     (0..5).for_each(|_| script.start(0, Mode::Native, None));
-    script.sent().into_iter().for_each(|sent| script.answer(sent, Outcome::Busy));
+    script.sent().into_iter().for_each(|sent| script.answer(sent, Outcome::Busy(Busy::NotServing)));
     script.session_after(&[(1, 1)]);
     for pause_ms in [2, 4, 8, 16, 20, 20] {
         script.pass(pause_ms - 1);
@@ -86,12 +87,27 @@ fn a_busy_shard_is_probed_by_one_request_at_growing_intervals_and_holds_up_no_ot
         script.pass(1);
         let probe = script.one_sent();
         assert_eq!(probe.request.attempt, Attempt::First);
-        script.answer(probe, Outcome::Busy);
+        script.answer(probe, Outcome::Busy(Busy::NotServing));
     }
     script.pass(20);
     let probe = script.one_sent();
     script.answer(probe, ran(1));
     assert_eq!(script.sent().len(), 4);
+}
+
+#[test]
+fn the_first_pause_is_as_long_as_the_reason_for_it_needs() {
+    for (why, pause_ms) in [(Busy::TurnSpent, 1), (Busy::Uncommitted, 4), (Busy::RepliesUnsent, 8)]
+    {
+        let mut script = Script::new();
+        script.start(0, Mode::Native, None);
+        let sent = script.one_sent();
+        script.answer(sent, Outcome::Busy(why));
+        script.pass(pause_ms - 1);
+        script.assert_quiet();
+        script.pass(1);
+        script.one_sent();
+    }
 }
 
 #[test]
@@ -210,7 +226,7 @@ fn a_new_layout_ends_a_pause() {
     let mut script = Script::new();
     script.start(0, Mode::Native, None);
     let sent = script.one_sent();
-    script.answer(sent, Outcome::Busy);
+    script.answer(sent, Outcome::Busy(Busy::NotServing));
     script.place(0, |placement| placement.owner.0 = 2);
     let again = script.one_sent();
     assert_eq!((again.to, again.request.attempt), (worker(2), Attempt::First));
@@ -325,7 +341,7 @@ fn a_session_that_ages_while_its_shard_is_busy_is_held_back_too() {
     script.pass(899);
     script.submit(session, 1);
     let sent = script.one_sent();
-    script.answer(sent, Outcome::Busy);
+    script.answer(sent, Outcome::Busy(Busy::NotServing));
     script.pass(50);
     script.assert_quiet();
     script.commit([3, 0, 0]);
@@ -371,7 +387,7 @@ fn a_refused_request_goes_again_as_soon_as_a_commit_may_have_made_room() {
     let mut script = Script::new();
     script.start(0, Mode::Native, None);
     let first = script.one_sent();
-    script.answer(first, Outcome::Busy);
+    script.answer(first, Outcome::Busy(Busy::NotServing));
     script.assert_quiet();
     script.commit([1, 1, 1]);
     assert_eq!(script.one_sent().request.serial, first.request.serial);
@@ -386,14 +402,20 @@ fn a_refused_request_is_not_overtaken_by_newer_ones() {
     for version in 1..=20 {
         for pause_ms in [0, 2, 4, 8].into_iter().take(2 + version as usize % 3) {
             script.pass(pause_ms);
-            script.sent().into_iter().for_each(|sent| script.answer(sent, Outcome::Busy));
+            script
+                .sent()
+                .into_iter()
+                .for_each(|sent| script.answer(sent, Outcome::Busy(Busy::NotServing)));
         }
         (0..2).for_each(|_| script.start(0, Mode::Native, None));
         script.commit([version; 3]);
         for _ in 0..2 {
             for (place, sent) in script.sent().into_iter().enumerate() {
                 served.extend((place == 0).then_some(sent.request.serial));
-                script.answer(sent, if place == 0 { ran(version + 1) } else { Outcome::Busy });
+                script.answer(
+                    sent,
+                    if place == 0 { ran(version + 1) } else { Outcome::Busy(Busy::NotServing) },
+                );
             }
         }
     }
@@ -404,14 +426,14 @@ fn a_refused_request_is_not_overtaken_by_newer_ones() {
 fn a_request_that_is_always_refused_keeps_out_no_other_however_often_commits_come() {
     let mut script = Script::new();
     (0..3).for_each(|_| script.start(0, Mode::Native, None));
-    script.sent().into_iter().for_each(|sent| script.answer(sent, Outcome::Busy));
+    script.sent().into_iter().for_each(|sent| script.answer(sent, Outcome::Busy(Busy::NotServing)));
     script.start(0, Mode::Native, None);
     let mut probes = std::collections::BTreeSet::new();
     for version in 1..=8 {
         script.commit([version; 3]);
         let probe = script.one_sent();
         probes.insert(probe.request.serial);
-        script.answer(probe, Outcome::Busy);
+        script.answer(probe, Outcome::Busy(Busy::NotServing));
     }
     assert_eq!(Vec::from_iter(probes), [1, 2, 3, 4]);
 }

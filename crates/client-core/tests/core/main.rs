@@ -7,6 +7,7 @@ mod doubt;
 mod feed;
 mod lanes;
 mod mirrors;
+mod pacing;
 mod readings;
 mod rollback;
 mod script;

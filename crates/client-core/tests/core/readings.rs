@@ -2,7 +2,7 @@
 
 use tidemark_client_core::Mode;
 use tidemark_dpr::{Recovery, ShardId, Version, WallTime, WorldLine};
-use tidemark_proto::{Change, ClientToWorker, Lost, Outcome, Readings};
+use tidemark_proto::{Busy, Change, ClientToWorker, Lost, Outcome, Readings};
 
 use crate::script::{Script, ran};
 
@@ -33,7 +33,7 @@ fn a_reply_is_timed_through_being_held_back_and_a_commit_from_the_reply() {
     let mut script = Script::new();
     script.start(0, Mode::Native, None);
     let first = script.one_sent();
-    script.answer(first, Outcome::Busy);
+    script.answer(first, Outcome::Busy(Busy::NotServing));
     script.pass(30);
     let second = script.one_sent();
     script.answer(second, ran(4));

@@ -325,6 +325,9 @@ impl Leader {
             let request = LeaseRequest { link, holder: member.incarnation, renewal, arrived: now };
             self.publisher.ask_for_lease(cx, now, worker, request, report.revision, links);
         }
+        if report.is_throttling {
+            cx.sickness.note_throttle(now, worker.node);
+        }
         for &(from, process) in &report.unreachable {
             self.placer.complaints.handle_unreachable(cx, now, from, process);
         }
@@ -483,7 +486,7 @@ impl Leader {
         let Leader { cx, commits, rollbacks, placer, stops, publisher, .. } = self;
         cx.reviewed_at = now;
         cx.timers.set(Timer::Review, now + cx.timing().review_every.max(cx.gathering_time()));
-        cx.sickness.review(now, &cx.view, &cx.heard);
+        cx.sickness.review(now, &cx.view);
         self.cut_offs.review(cx, now);
         placer.review_complaints(cx, now);
         commits.count_connections(cx, links);

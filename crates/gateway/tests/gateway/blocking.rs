@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_command::{Reply, encode_command};
 use tidemark_dpr::Version;
 use tidemark_gateway::{ConnectionId, Port};
-use tidemark_proto::{BlockingHead, Intent, Outcome, Pinned};
+use tidemark_proto::{BlockingHead, Busy, Intent, Outcome, Pinned};
 
 use crate::rig::{OP_TIMEOUT_MS, Rig};
 use crate::stopping::pause;
@@ -287,7 +287,7 @@ fn a_look_that_a_busy_shard_has_put_off_takes_nothing_once_its_client_has_left()
     for is_reset in [false, true] {
         on_each_port(|rig, id| {
             rig.send(id, "BLPOP q 0");
-            rig.respond(Outcome::Busy, &Reply::Nil);
+            rig.respond(Outcome::Busy(Busy::NotServing), &Reply::Nil);
             if is_reset {
                 rig.gateway.handle_reset(id)
             } else {

@@ -2,7 +2,7 @@
 
 use tidemark_command::Reply;
 use tidemark_gateway::{ConnectionId, Port};
-use tidemark_proto::Outcome;
+use tidemark_proto::{Busy, Outcome};
 
 use crate::assert_starts;
 use crate::rig::{OP_TIMEOUT_MS, Rig};
@@ -22,7 +22,7 @@ const FAULTS: [(Fault, &str); 4] = [
     ),
     (
         |rig| {
-            rig.respond(Outcome::Busy, &Reply::Nil);
+            rig.respond(Outcome::Busy(Busy::NotServing), &Reply::Nil);
             rig.pass_ms(OP_TIMEOUT_MS);
         },
         "TRYAGAIN",

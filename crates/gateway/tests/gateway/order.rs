@@ -3,7 +3,7 @@
 use tidemark_command::Reply;
 use tidemark_dpr::Version;
 use tidemark_gateway::Port;
-use tidemark_proto::Outcome;
+use tidemark_proto::{Busy, Outcome};
 
 use crate::assert_starts;
 use crate::rig::{OP_TIMEOUT_MS, Rig};
@@ -35,7 +35,7 @@ fn a_command_that_was_refused_is_not_put_in_doubt_at_the_last_moment() {
     let mut rig = Rig::new();
     let id = rig.connect();
     rig.say(id, "DEBIT {a} 5");
-    rig.respond(Outcome::Busy, &Reply::Nil);
+    rig.respond(Outcome::Busy(Busy::NotServing), &Reply::Nil);
     rig.pass_ms(OP_TIMEOUT_MS - 1);
     rig.pass_ms(1);
     assert_starts(rig.hear(id), "-TRYAGAIN");
@@ -154,7 +154,7 @@ fn a_flush_that_stops_half_way_is_never_said_not_to_have_run() {
     let id = rig.connect();
     rig.say(id, "FLUSHALL");
     rig.respond(Outcome::Ran(Version(1)), &Reply::Status("OK".into()));
-    rig.respond(Outcome::Busy, &Reply::Nil);
+    rig.respond(Outcome::Busy(Busy::NotServing), &Reply::Nil);
     rig.pass_ms(OP_TIMEOUT_MS);
     assert_starts(rig.hear(id), "-INDOUBT");
 }

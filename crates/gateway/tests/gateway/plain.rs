@@ -3,7 +3,7 @@
 use tidemark_command::Reply;
 use tidemark_dpr::Version;
 use tidemark_gateway::{ConnectionId, Port};
-use tidemark_proto::Outcome;
+use tidemark_proto::{Busy, Outcome};
 
 use crate::assert_starts;
 use crate::rig::{OP_TIMEOUT_MS, Rig};
@@ -35,7 +35,7 @@ fn roll_back(rig: &mut Rig) {
     let held = rig.requests().len();
     rig.roll_back();
     rig.publish();
-    (0..held).for_each(|_| rig.respond(Outcome::Busy, &Reply::Nil));
+    (0..held).for_each(|_| rig.respond(Outcome::Busy(Busy::NotServing), &Reply::Nil));
 }
 
 #[test]

@@ -21,6 +21,10 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSIONS: u32 = 3;
 const PACKET_BYTES: usize = 1400;
+const HEADER_BYTES: u64 = 66;
+/// A full link's queue is this long. The rest waits in the busy sockets, and holds up no light one.
+const LONGEST_QUEUE: Duration = Duration::from_millis(300);
+const LIGHT_SOCKET_BYTES: u64 = 16 << 10;
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A machine. Nodes come first, then the clients' machines.
@@ -101,12 +105,20 @@ pub struct Network {
     pub delays: BTreeMap<Host, Duration>,
     /// What is added to every packet from the first host to the second.
     pub lags: BTreeMap<(Host, Host), Duration>,
+    /// The same, for what a host sends on the connections that it dialled to a port.
+    pub port_lags: BTreeMap<(Host, u16), Duration>,
     /// The share of the packets that a host loses, of those that it sends to another.
     pub losses: BTreeMap<Host, f64>,
     /// Nothing larger than a packet passes from the first host to the second, as with a wrong MTU.
     pub narrow_paths: Vec<(Host, Host)>,
     /// The second host has been given the address that the first one had.
     pub readdressed: BTreeMap<Host, Host>,
+    /// The bytes a second that a host can send to others. The rest wait, all in one queue.
+    pub capacities: BTreeMap<Host, u64>,
+    /// For each of those, when its queue will be empty, and how many bytes have joined it.
+    queues: BTreeMap<Host, (Time, u64)>,
+    /// How many writes there have been.
+    pub sends: u64,
     max_latency_us: u64,
 }
 
@@ -149,8 +161,28 @@ impl Network {
 
     pub fn send(&mut self, socket: Socket, bytes: Bytes, now: Time, dice: &mut Dice) {
         if self.ends[socket.0].owner.is_some() {
-            self.push(socket, Packet::Data(bytes), now, dice);
+            self.sends += 1;
+            let leaves_at = self.join_queue(socket, bytes.len() as u64 + HEADER_BYTES, now);
+            self.push(socket, Packet::Data(bytes), leaves_at, dice);
         }
+    }
+
+    /// Returns when the bytes will have left their host.
+    fn join_queue(&mut self, socket: Socket, bytes: u64, now: Time) -> Time {
+        let (from, to) = (self.ends[socket.0].host, self.ends[socket.peer().0].host);
+        let Some(per_s) = self.capacities.get(&from).filter(|_| from != to) else { return now };
+        let (empty_at, total) = self.queues.entry(from).or_default();
+        *empty_at = now.max(*empty_at) + Duration::from_nanos(bytes * 1_000_000_000 / per_s);
+        *total += bytes;
+        let size = |(_, it): &(Time, Packet)| if let Packet::Data(it) = it { it.len() } else { 0 };
+        let unsent = bytes + self.ends[socket.0].outbound.iter().map(size).sum::<usize>() as u64;
+        if unsent < LIGHT_SOCKET_BYTES { (*empty_at).min(now + LONGEST_QUEUE) } else { *empty_at }
+    }
+
+    /// The bytes that a host has sent while it had a capacity.
+    #[cfg(test)]
+    pub fn carried(&self, host: Host) -> u64 {
+        self.queues.get(&host).map_or(0, |&(_, total)| total)
     }
 
     /// Returns whose it was, if it was open.
@@ -317,6 +349,9 @@ impl Network {
         let mut due = sent_at + dice.micros(20..self.max_latency_us);
         let path = (self.ends[socket.0].host, self.ends[socket.peer().0].host);
         due = due + self.lags.get(&path).copied().unwrap_or_default();
+        let to_port = self.ends[socket.0].dialled.filter(|_| path.0 != path.1);
+        let port_lag = to_port.and_then(|to| self.port_lags.get(&(path.0, to.port())));
+        due = due + port_lag.copied().unwrap_or_default();
         if let Some(&share) = self.losses.get(&path.0).filter(|_| path.0 != path.1) {
             let lost = (0..MAX_RETRANSMISSIONS).take_while(|_| dice.chance(share)).count();
             due = due + RETRANSMIT_AFTER * ((1 << lost) - 1);

@@ -7,7 +7,7 @@ use tidemark_dpr::TombstoneLimits;
 use tidemark_log::{Limits, SharedLogLimits};
 use tidemark_node::OnCrash;
 use tidemark_proto::Settings;
-use tidemark_worker::{HopLimits, Tuning, WindowLimits};
+use tidemark_worker::{GrantLimits, HopLimits, Tuning, WindowLimits};
 
 use super::dice::Dice;
 use super::run::LONGEST_COMMIT;
@@ -212,6 +212,10 @@ impl Shape {
         }
         if matches!(self.weather, Weather::Storm) && tuning.snapshot_step_bytes == 256 {
             tuning.max_mirrored_piece_bytes = 300;
+        }
+        if matches!(self.weather, Weather::Storm) && tuning.min_log_bytes == 50_000 {
+            tuning.grants =
+                GrantLimits { max_batches_per_s: 50.0, min_throttled_bytes_per_s: 2000.0 };
         }
         tuning
     }

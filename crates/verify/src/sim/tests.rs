@@ -55,6 +55,7 @@ mod lost_shards;
 mod mirrors;
 mod named_disks;
 mod old_store;
+mod overload;
 mod ports;
 mod queues;
 mod relays;

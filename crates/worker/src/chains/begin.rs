@@ -13,8 +13,8 @@ use tidemark_proto::{Link, ONE_CHAIN_CLAIM, Outcome, Request, RequestFrame, Trus
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Chains, Cost, Operation, Turn};
-use crate::budget::Budget;
 use crate::context::{Context, Visitor};
+use crate::requests::admit::{NOT_SERVING, admit_to_reading, admit_to_turn};
 use crate::requests::{MAX_JUMP, MAX_UNSENT_BYTES, Requests};
 use crate::run::Run;
 
@@ -34,12 +34,13 @@ impl Chains {
         frame: RequestFrame,
     ) {
         let (request, visitor, mut body) = (frame.decode(), cx.visitor(link), Vec::new());
-        let is_busy = cx.links.out(link).len() >= MAX_UNSENT_BYTES
-            || visitor.is_some_and(|it| it.is_misdirected)
-            || !requests.budget.allows_any();
-        let outcome = claim_of(visitor, &request).and_then(|claim| match is_busy {
-            true => Ok(Outcome::Busy),
-            false => self.begin(cx, (now, requests), &request, &claim, &mut body),
+        let verdict = match visitor.is_some_and(|it| it.is_misdirected) {
+            true => Err(NOT_SERVING),
+            false => admit_to_turn(&requests.budget, cx.links.out(link).len() >= MAX_UNSENT_BYTES),
+        };
+        let outcome = claim_of(visitor, &request).and_then(|claim| match verdict {
+            Err(refusal) => Ok(refusal),
+            Ok(()) => self.begin(cx, (now, requests), &request, &claim, &mut body),
         });
         let outcome = outcome.unwrap_or_else(|reason| {
             body = reason.into_bytes();
@@ -77,19 +78,19 @@ impl Chains {
             requests.weigh(cx, now.time);
         }
         let Some(view) = cx.view.as_ref().filter(|it| it.frontier.worldline == worldline) else {
-            return Ok(Outcome::Busy);
+            return Ok(NOT_SERVING);
         };
         // Until it serves, this worker may not know how far versions have got.
         if !cx.shards.get(shard).is_some_and(|it| it.is_serving()) {
-            return Ok(Outcome::Busy);
+            return Ok(NOT_SERVING);
         }
         if !operation.has_possible_dependency(cx)
             || request.stamp.version().0 > cx.highest.0 + MAX_JUMP
         {
             return Err("the request names a version that cannot exist".into());
         }
-        if Budget::is_long_to_read(commands.len()) && !requests.budget.allows_long() {
-            return Ok(Outcome::Deferred);
+        if let Err(refusal) = admit_to_reading(&requests.budget, commands.len()) {
+            return Ok(refusal);
         }
         let mut turn = Turn { now, requests, runner: &mut self.runner };
         let (chain, run) = parse(commands, &mut turn)?;

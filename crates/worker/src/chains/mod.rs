@@ -31,13 +31,14 @@ mod withheld;
 
 use tidemark_command::chain::{Role, Step};
 use tidemark_dpr::{Edge, Now, RanAt, ShardId, StepId, Time, Version, WorldLine};
-use tidemark_proto::{CheckRequest, Link, Outcome, StepResult, StepResults};
+use tidemark_proto::{Busy, CheckRequest, Link, Outcome, StepResult, StepResults};
 use tidemark_store::StepRunner;
 
 use self::drivers::Drivers;
 use self::peers::Peers;
 use self::withheld::Withheld;
 use super::context::{Context, Timer};
+use super::requests::admit::{Applicant, Conditions, Cost, NOT_SERVING, admit};
 use super::requests::{MAX_JUMP, Requests};
 use super::run::Run;
 use super::shard::{Shard, StepContext};
@@ -133,20 +134,6 @@ struct Operation {
     versions_waited: u8,
 }
 
-/// What an operation adds to its shard's log.
-#[derive(Clone, Copy)]
-enum Cost<'a> {
-    /// No bound on uncommitted work holds it up. A chain needs all its checks to pass at one time.
-    Nothing,
-    /// It is short and ends a chain, so it may use the disks' reserve.
-    Little,
-    /// These commands, which have this many bytes.
-    Writes(&'a Run<'a>, usize),
-    /// The same for a step, which may use the reserve. Its chain's holds keep out the deletions that
-    /// would make room, and its check has found room for it.
-    Step(&'a Run<'a>, usize),
-}
-
 impl Operation {
     /// One that depends on nothing.
     fn on(shard: ShardId, worldline: WorldLine) -> Operation {
@@ -168,49 +155,42 @@ impl Operation {
         cost: Cost,
         run: impl FnOnce(&mut Shard, &mut StepContext) -> T,
     ) -> Result<T, Outcome> {
-        let (now, waited) = (clocks.time, self.versions_waited);
+        let (now, Operation { worldline, versions_waited, .. }) = (clocks.time, self);
         if requests.budget.needs_weighing() {
             requests.weigh(cx, now);
         }
-        let (budget, view) = (&mut requests.budget, cx.view.as_ref().ok_or(Outcome::Busy)?);
+        let (budget, view) = (&mut requests.budget, cx.view.as_ref().ok_or(NOT_SERVING)?);
         let is_open = cx.is_open_for_work()
             && cx.uplink.has_lease(*clocks)
-            && budget.allows_any()
             && view.restore.is_none()
-            && self.worldline == view.frontier.worldline
             && self.has_possible_dependency(cx);
-        let shard = cx.shards.get_mut(self.shard);
-        let shard = shard.filter(|it| is_open && it.is_serving() && !it.is_paused);
-        let (shard, tuning) = (shard.ok_or(Outcome::Busy)?, &cx.config.tuning);
-        let writes = match cost {
-            Cost::Writes(run, bytes) | Cost::Step(run, bytes) => Some((run, bytes)),
-            Cost::Nothing | Cost::Little => None,
-        };
-        let has_disk = shard.is_writable
-            && writes.is_none_or(|(run, bytes)| {
-                (shard.can_log(run, bytes)
-                    || (matches!(cost, Cost::Step(..)) && shard.files.take_from_reserve(bytes)))
-                    && budget.removals.admits(shard, run, bytes, now)
-            });
-        if !has_disk {
-            return Err(Outcome::Deferred);
+        let (shard, tuning) =
+            (cx.shards.get_mut(self.shard).ok_or(NOT_SERVING)?, &cx.config.tuning);
+        let max_uncommitted_bytes = tuning.max_uncommitted_bytes;
+        let applicant = Applicant { worldline, versions_waited, cost, has_reply_backlog: false };
+        let verdict = admit(
+            shard,
+            budget,
+            Conditions { now, is_open, view, max_uncommitted_bytes },
+            applicant,
+        );
+        // That refusal alone may have sealed a version.
+        if let Err(outcome) = verdict
+            && outcome != Outcome::Busy(Busy::Uncommitted)
+        {
+            return Err(outcome);
         }
-        let is_spared = budget.spares(waited);
-        let has_share = (budget.shard_share_bytes.zip(writes))
-            .is_none_or(|(share, (run, _))| is_spared || shard.has_share_for(run, share));
-        let (max_age, max_bytes) = (view.settings.max_loss, tuning.max_uncommitted_bytes);
-        let is_admitted = matches!(cost, Cost::Nothing)
-            || (has_share && shard.admits(now, waited, max_age, max_bytes));
+        let is_spared = budget.spares(versions_waited);
         let mut with = StepContext { now: *clocks, budget, runner, is_spared };
-        let result = is_admitted.then(|| run(shard, &mut with));
-        requests.count += u64::from(is_admitted);
+        let result = verdict.map(|()| run(shard, &mut with));
+        requests.count += u64::from(result.is_ok());
         if shard.versions.open() > cx.highest {
             cx.highest = shard.versions.open();
             cx.timers.set_by(Timer::Tend, now);
         } else if let Some(due) = shard.versions.seal_due(tuning.checkpoint) {
             cx.timers.set_by(Timer::Tend, due);
         }
-        result.ok_or(Outcome::Busy)
+        result
     }
 
     /// Where it has just run, if its shard has a mirror to wait for.

@@ -8,7 +8,7 @@ use tidemark_log::{Recipient, RunningHash, SnapshotPhase};
 use tidemark_store::SnapshotCursor;
 
 use super::DISK_STALLED_AFTER;
-use super::pace::{BLOCKED_RETRY, Pace};
+use super::pace::{BLOCKED_RETRY, FULL_NETWORK_DIVISOR, Pace};
 use crate::Tuning;
 use crate::context::{Context, Timer};
 use crate::payload::{pack, pack_receipts};
@@ -120,6 +120,8 @@ impl Snapshot {
             reached("worker: a snapshot gives way to the log");
             return self.pace.pause(now, logged_bytes);
         }
+        let spares_network = cx.grants.is_throttling() && !is_urgent && !is_disk_short;
+        self.pace.divisor = if spares_network { FULL_NETWORK_DIVISOR } else { 1 };
         for _ in 0..self.pace.take_steps(now, logged_bytes, tuning.snapshot_step_bytes) {
             match (shard.writer.snapshot_phase(to), self.read_in) {
                 (SnapshotPhase::Idle | SnapshotPhase::Finishing, _) => return,
@@ -197,7 +199,7 @@ impl Snapshot {
             None => shard.store.snapshot_step(&mut self.keys, &mut self.chunk, budget),
         };
         // A chunk takes whole sectors of the disk and of its copy's window, however little it holds.
-        let is_full = self.chunk.len() >= tuning.snapshot_chunk_bytes
+        let is_full = self.chunk.len() >= tuning.snapshot_chunk_bytes / self.pace.divisor
             || (has_receipts && planted("send each step of receipts alone"));
         if !ends_part && !is_full {
             self.hash.follow(&self.chunk);

@@ -172,6 +172,7 @@ impl Reporter {
                 awaited: self.demand.awaited,
                 load_per_s: self.load.per_s,
                 is_disk_stalled,
+                is_throttling: cx.grants.is_throttling(),
                 is_copy_behind: is_all_reported
                     && cx.shards.iter().any(|shard| shard.writer.is_copy_behind()),
                 ..message

@@ -5,10 +5,10 @@ use tidemark_dpr::{ClientId, Now, Version};
 use tidemark_proto::{BlockingHead, Frames, Intent, Link, Outcome, RequestFrame};
 use tidemark_store::Want;
 
+use super::admit::admit_to_reading;
 use super::gather::reject;
 use super::waiters::{Standing, Waiter};
 use super::{Batch, Requests};
-use crate::budget::Budget;
 use crate::context::Context;
 use crate::run::{Blocking, Pending, Run};
 
@@ -29,8 +29,8 @@ impl Requests {
         };
         self.execute(cx, now, batch);
         let (id, name, bytes) = (frame.decode().shard, (client, waiter), command.wait_bytes());
-        if Budget::is_long_to_read(bytes) && !self.budget.allows_long() {
-            return frame.reply(cx.links.out(link), |_| Outcome::Deferred);
+        if let Err(refusal) = admit_to_reading(&self.budget, bytes) {
+            return frame.reply(cx.links.out(link), |_| refusal);
         }
         self.waiters.hear_from(cx, link);
         let (shard, mut wants) =
@@ -68,7 +68,7 @@ impl Requests {
                 self.waiters
                     .add(cx, Waiter { name, link, shard: id, wants, bytes, asked_at, woken_until });
             }
-            Some((Outcome::Busy | Outcome::Deferred | Outcome::TooLong(_), _)) => {}
+            Some((Outcome::Busy(_) | Outcome::Deferred | Outcome::TooLong(_), _)) => {}
             _ => self.waiters.remove(cx, link, name),
         }
     }

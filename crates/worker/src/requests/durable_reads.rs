@@ -8,9 +8,10 @@
 use std::collections::VecDeque;
 
 use tidemark_dpr::WorldLine;
-use tidemark_proto::{Link, Links, Outcome, RequestFrame};
+use tidemark_proto::{Link, Links, RequestFrame};
 
 use super::MAX_UNSENT_BYTES;
+use super::admit::NOT_SERVING;
 
 struct Held {
     /// The number of the first renewal to be asked for after it ran.
@@ -37,7 +38,7 @@ impl DurableReads {
 
     pub fn hold(&mut self, renewal: u64, link: Link, request: &RequestFrame, reply: Vec<u8>) {
         let (reply_bytes, mut frames) = (reply.len(), reply);
-        request.reply(&mut frames, |_| Outcome::Busy);
+        request.reply(&mut frames, |_| NOT_SERVING);
         self.held_bytes += frames.len();
         let worldline = request.decode().worldline;
         self.held.push_back(Held { renewal, worldline, link, frames, reply_bytes });

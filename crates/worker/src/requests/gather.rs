@@ -4,6 +4,7 @@ use tidemark_command::{Command, Keys, chain};
 use tidemark_dpr::Now;
 use tidemark_proto::{BlockingHead, Link, Outcome, RequestFrame, Trust};
 
+use super::admit::{NOT_SERVING, admit_to_reading};
 use super::{Batch, Requests};
 use crate::budget::Budget;
 use crate::context::{Context, Visitor};
@@ -52,8 +53,8 @@ impl Requests {
             return self.gather(cx, now, link, frame, batch);
         }
         self.execute(cx, now, batch);
-        if !self.budget.allows_long() {
-            return frame.reply(cx.links.out(link), |_| Outcome::Deferred);
+        if let Err(refusal) = admit_to_reading(&self.budget, frame.commands.len()) {
+            return frame.reply(cx.links.out(link), |_| refusal);
         }
         self.gather(cx, now, link, frame, batch);
         self.execute(cx, now, batch);
@@ -119,7 +120,7 @@ impl Requests {
             restore == cx.view.as_ref().and_then(|view| Some(view.restore.as_ref()?.id));
         let Some(shard) = cx.shards.get(request.shard).filter(|_| is_admitted && !is_misdirected)
         else {
-            return frame.reply(cx.links.out(link), |_| Outcome::Busy);
+            return frame.reply(cx.links.out(link), |_| NOT_SERVING);
         };
         if let Some((head, command)) = BlockingHead::split(frame.commands)
             && trust == Trust::Peer

@@ -1,8 +1,9 @@
 //! The hot path: from the bytes that arrived to the replies that leave.
 //!
-//! Requests are checked and gathered into a [`Batch`], and then each is admitted and given to its
+//! Requests are checked and gathered into a [`Batch`], and then each is [admitted](admit) and given to its
 //! shard.
 
+pub(crate) mod admit;
 mod batch;
 mod blocking;
 mod durable_reads;
@@ -15,9 +16,10 @@ use std::collections::BTreeMap;
 use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Caller, Now, ShardId, Sweep, Time, Version};
-use tidemark_proto::{Link, Outcome, Release, View};
+use tidemark_proto::{Busy, Link, Outcome, Release, View};
 use tidemark_store::{Hint, MAX_BATCH};
 
+use self::admit::{Applicant, Conditions, Cost, NOT_SERVING, admit};
 pub(super) use self::batch::Batch;
 use self::durable_reads::DurableReads;
 use self::waiters::Waiters;
@@ -155,9 +157,7 @@ impl Requests {
         if self.budget.needs_weighing() {
             self.weigh(cx, now.time);
         }
-        let may_answer = is_open
-            && self.budget.allows_any()
-            && (self.large_replies.is_empty() || !self.has_reply_backlog(cx, *link));
+        let has_large_replies = !self.large_replies.is_empty() && self.has_reply_backlog(cx, *link);
         let view = cx.view.as_ref().expect("a shard is loaded only under a view");
         // A library has brought this token to the worker, where its application has no subscribers.
         let is_routed = request.token.is_some() && cx.links.is_looped(*link);
@@ -167,40 +167,37 @@ impl Requests {
             && self.in_order != Some(*link);
         let out = if is_held { &mut cx.holds.frames } else { cx.links.out(*link) };
         let (tuning, mut named) = (&cx.config.tuning, None);
-        let is_welcome = may_answer
-            && (request.worldline == view.frontier.worldline
-                || planted("accept another world-line"))
-            && (is_held || out.len() < MAX_UNSENT_BYTES)
-            && (!request.asks_last_change || self.durable_reads.has_room());
-        let (max_age, max_bytes) = (view.settings.max_loss, tuning.max_uncommitted_bytes);
-        let mut refusal = Outcome::Busy;
-        let shard = cx.shards.get_mut(request.shard).and_then(|shard| {
-            let is_open = is_welcome && shard.is_serving() && !shard.is_paused;
-            let (bytes, removals) = (request.commands.len(), &mut self.budget.removals);
-            if is_open
-                && !(shard.can_log(run, bytes) && removals.admits(shard, run, bytes, now.time))
+        let applicant = Applicant {
+            worldline: request.worldline,
+            versions_waited: request.versions_waited,
+            cost: Cost::Request(run, request.commands.len()),
+            has_reply_backlog: has_large_replies
+                || (!is_held && out.len() >= MAX_UNSENT_BYTES)
+                || (request.asks_last_change && !self.durable_reads.has_room()),
+        };
+        let max_uncommitted_bytes = tuning.max_uncommitted_bytes;
+        let conditions = Conditions { now: now.time, is_open, view, max_uncommitted_bytes };
+        let shard = cx.shards.get_mut(request.shard).ok_or(NOT_SERVING).and_then(|shard| {
+            let verdict = admit(shard, &mut self.budget, conditions, applicant);
+            if verdict == Err(Outcome::Busy(Busy::Uncommitted))
+                && shard.versions.open() > cx.highest
             {
-                // `Busy` would make the client hold back its reads and deletions too.
-                refusal = Outcome::Deferred;
-                return None;
-            }
-            let is_admitted = is_open
-                && (self.budget.shard_share_bytes.is_none_or(|it| shard.has_share_for(run, it))
-                    || self.budget.spares(request.versions_waited))
-                && shard.admits(now.time, request.versions_waited, max_age, max_bytes);
-            if is_open && !is_admitted && shard.versions.open() > cx.highest {
                 cx.highest = shard.versions.open();
                 cx.timers.set_by(Timer::Tend, now.time);
             }
-            is_admitted.then_some(shard)
+            verdict.map(|()| shard)
         });
         let (unsent_bytes, mut is_durable_read) = (out.len(), false);
+        let is_admitted = shard.is_ok();
         frame.reply(
             out,
             #[inline(always)]
             |out| {
                 let request = frame.decode();
-                let Some(shard) = shard else { return refusal };
+                let shard = match shard {
+                    Ok(shard) => shard,
+                    Err(refusal) => return refusal,
+                };
                 if request.after.is_some_and(|after| {
                     after.shard.index() >= view.settings.shards
                         || after.version.0 > cx.highest.0 + MAX_JUMP
@@ -242,12 +239,7 @@ impl Requests {
                 if let Outcome::Streamed(version) = outcome {
                     named = Some((request.worldline, shard.append_parts(version, out)));
                 }
-                let has_run = matches!(outcome, Outcome::Ran(_) | Outcome::Streamed(_));
-                shard.load_meter.add(
-                    hint.stages(),
-                    frame.commands.len() + out.len() - start,
-                    has_run,
-                );
+                shard.load_meter.add(hint.stages(), frame.commands.len() + out.len() - start);
                 if shard.versions.open() > cx.highest {
                     cx.highest = shard.versions.open();
                     cx.timers.set_by(Timer::Tend, now.time);
@@ -260,6 +252,9 @@ impl Requests {
             },
         );
         let reply_bytes = out.len() - unsent_bytes;
+        if is_admitted {
+            cx.grants.note_work(*link, frame.commands.len(), reply_bytes);
+        }
         if is_durable_read {
             let reply = out.split_off(unsent_bytes);
             frame.reply(out, |_| Outcome::Held);

@@ -1,6 +1,7 @@
 //! A lease of one second, on a machine whose two clocks move apart.
 
 use tidemark_dpr::WallTime;
+use tidemark_proto::Busy;
 
 use super::*;
 
@@ -127,7 +128,7 @@ fn a_durable_read_that_gets_no_grant_is_refused_when_the_lease_ends() {
     let mut rig = serving();
     read_durably(&mut rig, at(200, 200));
     rig.worker.tick(at(5000, 5000));
-    assert_eq!(outcomes(&mut rig), [Outcome::Held, Outcome::Busy]);
+    assert_eq!(outcomes(&mut rig), [Outcome::Held, Outcome::Busy(Busy::NotServing)]);
 }
 
 /// Asks the worker to forward a channel. Returns the trunk that it dials for that.

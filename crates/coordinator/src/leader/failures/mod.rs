@@ -9,7 +9,6 @@
 mod cut_off;
 mod evidence;
 mod gateways;
-mod overload;
 mod sickness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -166,9 +165,14 @@ fn absent_workers(cx: &Context, now: Time) -> Vec<WorkerId> {
     absent
 }
 
-/// Whether its owner has had its time to hand the shard over, and another node can load it.
+/// Whether its owner has had its time to hand the shard over and cannot, and another node can load it. One
+/// that is only slow is waited for, however long that takes.
 fn is_on_sick_machine(cx: &Context, now: Time, shard: ShardId) -> bool {
-    cx.sickness.is_overdue(now, cx.placement(shard).owner)
+    let owner = cx.view.layout.owner(shard);
+    cx.sickness.is_overdue(now, owner.node)
+        && (cx.sickness.is_cut_off(owner.node)
+            || cx.roster.silent_for(now, owner) > cx.view.settings.grace()
+            || planted("roll back for slowness"))
         && cx.view.settings.copies > 1
         && cx.has_well_copy(now, shard)
 }

@@ -4,20 +4,23 @@
 //! machine is sick once that *lateness* is over two leases, and four times the median machine's. So a
 //! cluster that is slow everywhere blames nobody. It is also sick once it has twice cost a rollback by
 //! its silence and come back, or once by a link too slow for a lease, and while it is
-//! [cut off](super::cut_off) from its copies. Neither lateness nor lost probes count against a machine that
-//! is [overloaded](super::overload).
+//! [cut off](super::cut_off) from its copies.
+//!
+//! A full network makes a machine late too. Its workers then throttle their clients, which cures most of that,
+//! and they stop if it does not. So a machine that has lately throttled may be late for seven leases.
 //!
 //! A worker that has only one hearer cannot tell whose fault its lateness is. So that does not count if a
 //! worker that has several finds the same hearer slow.
 //!
-//! Its shards then move to their other copies, with no rollback unless that takes too long. It *stays
+//! Its shards then move to their other copies, a few machines at a time. That becomes a rollback only if it
+//! takes too long, and the machine is cut off or an owner is silent for a lease. It *stays
 //! out* until it has been well for a time that doubles with each relapse. It keeps any shard or copy that
 //! no other node can take. Only the leader knows any of this, and a new one finds it out again.
 //!
 //! With the default lease, the limit is 1.2 s of lateness in ten seconds, a lost packet counts as 150 ms,
 //! and the two silences must fall within ten minutes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -27,15 +30,15 @@ use tidemark_proto::{Lateness, View, WorkerId};
 
 use super::evidence::{Excuse, Lapse};
 use super::median;
-use super::overload::Overloads;
-use crate::leader::context::Heard;
 
 // In leases, which are the cluster's measure of how long a healthy machine may be held up.
 /// One lapse counts for a lease at most, so this takes three.
 const SICK_ABOVE: u32 = 2;
+/// The queue takes seconds to empty, and then still holds each version's log in turn.
+const THROTTLED_SICK_ABOVE: u32 = 7;
 const REPORT_LASTS: u32 = 3;
 /// As long as a heartbeat remembers a lapse.
-const HEARER_STAYS_SLOW: u32 = 16;
+const LAPSE_LASTS: u32 = 16;
 /// The last part of the time for a handover, in which no move waits for a preload.
 const HURRY_FOR: u32 = 3;
 const FIRST_STAY: u32 = 50;
@@ -46,6 +49,9 @@ const TIMES_THE_MEDIAN: u32 = 4;
 const MAX_DOUBLINGS: u32 = 6;
 /// The rest must carry the load of those that are out.
 const NODES_FOR_EACH_OUT: usize = 3;
+/// Moves add load, which could make more machines late. So only this share are emptied at once, or a few.
+const NODES_FOR_EACH_LEAVING: usize = 50;
+const FEW_LEAVING: usize = 3;
 
 struct Stay {
     began: Time,
@@ -71,29 +77,20 @@ pub struct Sickness {
     slow_hearers: BTreeMap<SocketAddr, Time>,
     /// The nodes that were sick at the last review.
     sick: Vec<NodeId>,
+    /// Those of them that were cut off.
+    cut_off: Vec<NodeId>,
     stays: BTreeMap<NodeId, Stay>,
     /// When each node last cost a rollback by its silence, and the run of its supervisor.
     silences: BTreeMap<NodeId, (Time, Incarnation)>,
-    overloads: Overloads,
-    sample_at: Time,
+    /// When each node last said that it throttles.
+    throttles: BTreeMap<NodeId, Time>,
 }
 
 impl Sickness {
     pub fn new(lease: Duration, since: Time) -> Sickness {
-        let (lateness, slow_hearers, sick, stays, silences, overloads) = Default::default();
-        // Every worker has reported by then.
-        let sample_at = since + lease;
-        Sickness {
-            lease,
-            since,
-            lateness,
-            slow_hearers,
-            sick,
-            stays,
-            silences,
-            overloads,
-            sample_at,
-        }
+        let (lateness, slow_hearers, sick, cut_off, stays, silences, throttles) =
+            Default::default();
+        Sickness { lease, since, lateness, slow_hearers, sick, cut_off, stays, silences, throttles }
     }
 
     pub fn handle_lateness(&mut self, now: Time, worker: WorkerId, lateness: Lateness) {
@@ -112,27 +109,20 @@ impl Sickness {
         }
     }
 
-    fn sample_work(&mut self, view: &View, heard: &[Heard]) {
-        let staying = view.layout.nodes.iter().filter(|(_, it)| !it.is_draining);
-        let mut work: BTreeMap<_, _> = staying.map(|(&node, _)| (node, 0)).collect();
-        for (placement, heard) in view.layout.shards.iter().zip(heard) {
-            let bytes_per_s = heard.state.as_ref().map_or(0, |state| state.bytes_per_s);
-            work.entry(placement.owner).and_modify(|sum| *sum += bytes_per_s);
+    pub fn note_throttle(&mut self, now: Time, node: NodeId) {
+        if !planted("blame a machine that throttles") {
+            self.throttles.insert(node, now);
         }
-        let late: BTreeSet<_> = self.lateness.keys().map(|worker| worker.node).collect();
-        self.overloads.sample(&work, |node| late.contains(&node));
     }
 
-    pub(in crate::leader) fn review(&mut self, now: Time, view: &View, heard: &[Heard]) {
+    pub fn review(&mut self, now: Time, view: &View) {
         let lease = self.lease;
-        self.slow_hearers.retain(|_, at| now - *at < lease * HEARER_STAYS_SLOW);
+        self.slow_hearers.retain(|_, at| now - *at < lease * LAPSE_LASTS);
         self.lateness.retain(|_, report| now - report.at < lease * REPORT_LASTS);
         self.stays.retain(|_, stay| now - stay.until < lease * REMEMBERED);
         self.sick.clear();
-        if now >= self.sample_at {
-            self.sample_at = now + lease;
-            self.sample_work(view, heard);
-        }
+        self.cut_off.clear();
+        self.throttles.retain(|_, at| now - *at < lease * LAPSE_LASTS);
         // A machine that has yet to reach a new leader would count as one that is never late.
         if self.lateness.is_empty() || now - self.since < lease {
             return;
@@ -146,14 +136,14 @@ impl Sickness {
         let usual = median(all.iter().map(|&(_, lateness)| lateness));
         let usual = if planted("judge a machine alone") { Duration::ZERO } else { usual };
         for (node, lateness) in all.into_iter().filter(|it| it.1 > usual * TIMES_THE_MEDIAN) {
-            if self.overloads.has(node) && !self.is_out(now, node) {
-                continue;
-            }
-            let is_sick = lateness > lease * SICK_ABOVE && !planted("overlook a slow machine");
+            let is_out = self.is_out(now, node);
+            let has_throttled = self.throttles.contains_key(&node) && !is_out;
+            let limit = lease * if has_throttled { THROTTLED_SICK_ABOVE } else { SICK_ABOVE };
+            let is_sick = lateness > limit && !planted("overlook a slow machine");
             self.sick.extend(is_sick.then_some(node));
             // Any lapse at all keeps it out.
-            if self.is_out(now, node) && !planted("let a sick machine back")
-                || (is_sick && !self.is_out(now, node) && self.has_room(now, view))
+            if is_out && !planted("let a sick machine back")
+                || (is_sick && !is_out && self.has_room(now, view) && self.may_leave(now, view))
             {
                 self.keep_out(now, node);
             }
@@ -164,7 +154,8 @@ impl Sickness {
     /// are worth a rollback only if the leader `may_evict` such shards.
     pub fn note_cut_off(&mut self, now: Time, view: &View, node: NodeId, may_evict: bool) {
         self.sick.extend(may_evict.then_some(node));
-        if self.is_out(now, node) || (self.has_room(now, view) && !self.overloads.has(node)) {
+        self.cut_off.extend(may_evict.then_some(node));
+        if self.is_out(now, node) || self.has_room(now, view) {
             self.keep_out(now, node);
         }
     }
@@ -188,6 +179,16 @@ impl Sickness {
     fn has_room(&self, now: Time, view: &View) -> bool {
         let nodes = view.layout.nodes.values().filter(|it| !it.is_draining).count();
         self.stays.values().filter(|stay| now < stay.until).count() < nodes / NODES_FOR_EACH_OUT
+    }
+
+    /// Whether few machines are being emptied. One that has had its time for that holds up no other.
+    fn may_leave(&self, now: Time, view: &View) -> bool {
+        let handover = Excuse::HandingOver { is_inherited: false }.lasts(self.lease);
+        let recent = self.stays.iter().filter(|(_, stay)| now - stay.began < handover);
+        let leaving =
+            recent.filter(|it| view.layout.shards.iter().any(|shard| shard.owner == *it.0));
+        leaving.count() < FEW_LEAVING.max(view.layout.nodes.len() / NODES_FOR_EACH_LEAVING)
+            || planted("empty every late machine at once")
     }
 
     fn keep_out(&mut self, now: Time, node: NodeId) -> &mut Stay {
@@ -219,15 +220,19 @@ impl Sickness {
         self.sick.contains(&node) && self.is_out(now, node)
     }
 
-    /// Whether the shards that it still has are worth a rollback.
+    pub fn is_cut_off(&self, node: NodeId) -> bool {
+        self.cut_off.contains(&node)
+    }
+
+    /// Whether it has had its time to hand its shards over.
     pub fn is_overdue(&self, now: Time, node: NodeId) -> bool {
         self.is_overdue_in(now, node, Duration::ZERO) && !planted("wait for a sick machine's moves")
     }
 
-    /// Whether they soon will be. A shard that leaves without its preload is down for no longer, and loses nothing.
+    /// Whether it soon will have. A shard then leaves without its preload, and is down while it loads.
     pub fn must_hurry(&self, now: Time, node: NodeId) -> bool {
         self.is_overdue_in(now, node, self.lease * HURRY_FOR)
-            && !planted("preload until the rollback")
+            && !planted("wait for a sick machine's preloads")
     }
 
     fn is_overdue_in(&self, now: Time, node: NodeId, wait: Duration) -> bool {

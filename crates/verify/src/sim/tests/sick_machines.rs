@@ -16,10 +16,10 @@ use crate::sim::world::{Role, World};
 
 type Outcome = Result<(), String>;
 
-const NODES: usize = 6;
-const SICK: Host = 4;
+pub(super) const NODES: usize = 6;
+pub(super) const SICK: Host = 4;
 
-fn six_nodes(seed: u64) -> World {
+pub(super) fn six_nodes(seed: u64) -> World {
     cluster_with(seed, NODES, 2, 3, |shape| {
         (shape.settings.shards, shape.roaming, shape.max_think_us) = (12, 12, 1_000_000);
         (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
@@ -30,7 +30,7 @@ fn six_nodes(seed: u64) -> World {
     })
 }
 
-fn is_named(world: &World, host: Host) -> bool {
+pub(super) fn is_named(world: &World, host: Host) -> bool {
     status(world).workers[host].out_for.is_some()
 }
 
@@ -38,11 +38,11 @@ fn owns_any(world: &World, host: Host) -> bool {
     status(world).shards.iter().any(|it| it.placement.owner == NodeId(host as u16))
 }
 
-fn is_out(world: &World, host: Host) -> bool {
+pub(super) fn is_out(world: &World, host: Host) -> bool {
     is_named(world, host) && !owns_any(world, host)
 }
 
-fn ensure(is_so: bool, otherwise: &str) -> Outcome {
+pub(super) fn ensure(is_so: bool, otherwise: &str) -> Outcome {
     is_so.then_some(()).ok_or(otherwise.into())
 }
 
@@ -53,7 +53,7 @@ fn pause_every(world: &mut World, host: Host, pause_ms: u64, period_ms: u64, tim
     }
 }
 
-fn delay(world: &mut World, host: Host, ms: u64) {
+pub(super) fn delay(world: &mut World, host: Host, ms: u64) {
     let paths = (0..NODES).filter(|&other| other != host).map(|other| (host, other));
     world.env.network.lags.extend(paths.map(|path| (path, Duration::from_millis(ms))));
 }
@@ -338,28 +338,30 @@ fn a_shard_that_cannot_move_is_not_loaded_again_and_again() {
     });
 }
 
-/// One shard's traffic fills the link of whichever machine owns it, so moving it cures nothing.
 #[test]
-#[should_panic(expected = "open bug D106:")]
-fn machines_are_not_blamed_in_turn_for_a_load_that_fills_their_links() {
-    let world = &mut six_nodes(0);
-    allow_rollbacks(world);
-    let owner = |world: &World, shard: usize| status(world).shards[shard].placement.owner.0.into();
-    let hot = (0..).find(|&shard| SICK == owner(world, shard)).unwrap();
-    for _ in 0..100 {
-        let full = owner(world, hot);
-        world.env.network.lags.clear();
-        delay(world, full, 140);
-        play(world, 250);
-        let blamed = (0..NODES).filter(|&host| is_named(world, host)).count();
-        assert!(blamed < 2, "open bug D106: {blamed} sound machines were put out");
-    }
-    heal_and_finish(world, 0).unwrap();
+fn many_late_machines_are_emptied_a_few_at_a_time() {
+    guards_against("empty every late machine at once", |seed| {
+        let world = &mut cluster_with(seed, 18, 2, 3, |shape| {
+            (shape.settings.shards, shape.is_large, shape.max_think_us) = (18, false, 1_000_000);
+            (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
+            shape.retune = |_| Default::default();
+        });
+        allow_rollbacks(world);
+        let late = [3, 6, 9, 12, 15];
+        late.into_iter().for_each(|host| delay(world, host, 140));
+        for _ in 0..200 {
+            play(world, 50);
+            let leaving = late.iter().filter(|&&it| is_named(world, it) && owns_any(world, it));
+            ensure(leaving.count() <= 3, "too many are leaving at once")?;
+        }
+        ensure(late.iter().all(|&host| is_out(world, host)), "some are not out")?;
+        heal_and_finish(world, 0)
+    });
 }
 
 #[test]
 fn shards_that_take_long_to_preload_leave_a_slow_machine_with_no_rollback() {
-    guards_against("preload until the rollback", |seed| {
+    guards_against("wait for a sick machine's preloads", |seed| {
         let world = &mut six_nodes(seed);
         allow_rollbacks(world);
         // A read of under 1 KiB takes no time, so the shards must first outgrow that.
@@ -367,7 +369,8 @@ fn shards_that_take_long_to_preload_leave_a_slow_machine_with_no_rollback() {
         play(world, 5000);
         world.env.machines.iter_mut().for_each(|it| it.read_time_per_kib = Duration::from_secs(6));
         delay(world, SICK, 140);
-        within(world, 10_000, "it is out", |world| is_out(world, SICK))?;
+        within(world, 10_000, "it is named", |world| is_named(world, SICK))?;
+        within(world, 4800, "it is out", |world| is_out(world, SICK))?;
         ensure(status(world).worldline == WorldLine(1), "it cost a rollback")
     });
 }

@@ -1,0 +1,127 @@
+//! Keeps the requests for each worker within its [`Grant`].
+//!
+//! A request that must wait does so in its lane, unsent. So it takes no room in the network or the
+//! worker, follows its shard if that moves, and is known not to have run if it times out.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidemark_dpr::probe::{planted, reached};
+use tidemark_dpr::{ShardId, Time};
+use tidemark_proto::{Grant, Link};
+
+use super::Core;
+use super::lane::{Lane, Route};
+use super::peers::{PeerId, Peers};
+
+/// Unused bytes can be saved up for the gap and this long, which makes up for late timers.
+const SAVED_FOR: Duration = Duration::from_millis(5);
+/// Only a reply can bring a better grant, so no request is paid off for longer than this.
+const LONGEST_DEBT: Duration = Duration::from_millis(500);
+/// Waits are rounded up to this, so that one turn serves several workers.
+const GRAIN_NS: u64 = 500_000;
+
+/// What is left of one worker's grant.
+#[derive(Default)]
+pub struct Allowance {
+    grant: Grant,
+    /// The link that it came on. It says nothing of any other.
+    link: Option<Link>,
+    /// The turn in which the last batch was sent, and when.
+    batch: (u64, Time),
+    /// When the bytes that have been sent are paid for.
+    paid_at: Time,
+    /// The lanes that it holds back, in the order in which they will go.
+    held: Vec<ShardId>,
+}
+
+impl Allowance {
+    fn opens_at(&self, turn: u64) -> Time {
+        let (last_turn, sent_at) = self.batch;
+        if turn == last_turn { self.paid_at } else { self.paid_at.max(sent_at + self.grant.gap) }
+    }
+
+    pub fn spend(&mut self, now: Time, turn: u64, bytes: usize) {
+        if turn != self.batch.0 {
+            self.batch = (turn, now);
+        }
+        if let Some(rate) = self.grant.bytes_per_s {
+            let saved_ns = (self.grant.gap + SAVED_FOR).as_nanos() as u64;
+            let from = self.paid_at.max(Time(now.0.saturating_sub(saved_ns)));
+            let price = Duration::from_nanos(bytes as u64 * 1_000_000_000 / rate);
+            self.paid_at = (from + price).min(now + LONGEST_DEBT);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Pacing {
+    /// Counts the times that the driver may have written what was sent.
+    pub turn: u64,
+    /// When to look again at the workers that have lanes held back.
+    due: BTreeSet<(Time, PeerId)>,
+}
+
+impl Pacing {
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.due.first().map(|&(at, _)| at)
+    }
+
+    /// Whether the shard's worker allows another request now. If not, the lane is pumped once it does.
+    #[inline(always)]
+    pub fn allows(&mut self, now: Time, peers: &mut Peers, lane: &Lane, shard: ShardId) -> bool {
+        let Some(Route { peer, .. }) = lane.route else { return true };
+        peers.allowance(peer).is_none_or(|it| it.is_none())
+            || self.is_within(now, peers, peer, shard)
+    }
+
+    #[inline(never)]
+    fn is_within(&mut self, now: Time, peers: &mut Peers, peer: PeerId, shard: ShardId) -> bool {
+        let link = peers.open_link(peer);
+        let Some(Some(left)) = peers.allowance(peer) else { return true };
+        if left.held.is_empty() {
+            if left.opens_at(self.turn) <= now || left.link != link || planted("ignore a grant") {
+                return true;
+            }
+            reached("client: waits for its grant");
+            let due = left.opens_at(self.turn + 1).0.next_multiple_of(GRAIN_NS);
+            self.due.insert((Time(due), peer));
+        }
+        if !left.held.contains(&shard) {
+            left.held.push(shard);
+        }
+        false
+    }
+}
+
+impl<T> Core<T> {
+    #[cold]
+    pub(super) fn handle_grant(&mut self, now: Time, peer: PeerId, link: Link, grant: Grant) {
+        let Some(place) = self.peers.allowance(peer) else { return };
+        let allowance = place.get_or_insert_default();
+        (allowance.grant, allowance.link) = (grant, Some(link));
+        if grant == Grant::default() {
+            let held = std::mem::take(&mut allowance.held);
+            *place = None;
+            held.into_iter().for_each(|shard| self.pump(now, shard));
+        }
+    }
+
+    /// Sends the batches that are due.
+    pub(super) fn tick_pacing(&mut self, now: Time) {
+        self.pacing.turn += 1;
+        while self.pacing.next_deadline().is_some_and(|due| due <= now) {
+            let (_, peer) = self.pacing.due.pop_first().expect("one is due");
+            let Some(Some(allowance)) = self.peers.allowance(peer) else { continue };
+            for shard in std::mem::take(&mut allowance.held) {
+                self.pump(now, shard);
+            }
+            // The lane that has used up the bytes goes last next time.
+            if let Some(Some(allowance)) = self.peers.allowance(peer)
+                && !allowance.held.is_empty()
+            {
+                allowance.held.rotate_left(1);
+            }
+        }
+    }
+}
