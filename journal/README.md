@@ -327,6 +327,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 721 | [Three wrong answers that are limits](721-three-wrong-answers-that-are-limits.md) |
 | 790 | [The main job while machines are killed, after the contract's changes](790-the-main-job-while-machines-are-killed.md) |
 | 791 | [A CI in phases, which judges the machine apart from the product](791-a-ci-in-phases.md) |
+| 840 | [Followers: taking the load out of a failover](840-followers.md) |
 | 800 | [Two stalled disks](800-two-stalled-disks.md) |
 | 801 | [Refills that give way to commits](801-refills-that-give-way.md) |
 | 802 | [What makes commits late on many machines](802-late-commits-on-many-machines.md) |

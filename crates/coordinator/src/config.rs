@@ -46,6 +46,8 @@ pub struct CoordinatorConfig {
     /// The units of load a second above which even a worker with short turns is relieved of shards.
     /// With `None`, no worker is.
     pub balance_above: Option<u64>,
+    /// The shards of a worker with this much data each have a follower. If `None`, only moves have them.
+    pub follow_above_bytes: Option<u64>,
     // The limit is off unless `max_memory` is set. `Knobs` in node/config.rs says what it gains,
     // why it is off and when to set it (journal/bug-E14a-uncommitted-work-is-not-counted.md).
     /// The limit on each node's data, if there is one.

@@ -33,6 +33,11 @@ pub fn reached(path: &'static str) {
         .with_borrow_mut(|paths| paths.as_mut().map(|paths| *paths.entry(path).or_default() += 1));
 }
 
+/// Whether the simulator runs this thread, so that a slow check is worth making.
+pub fn is_observed() -> bool {
+    REACHED.with_borrow(Option::is_some)
+}
+
 /// How often a path has been reached so far in this run.
 pub fn times_reached(path: &str) -> u64 {
     REACHED

@@ -195,6 +195,28 @@ fn a_busy_shard_keeps_its_tombstones_for_half_a_minute_and_no_more_than_it_must(
 }
 
 #[test]
+fn a_follower_keeps_hardly_more_tombstones_than_its_owner() {
+    const PER_SECOND: u128 = 20_000;
+    let (mut shard, mut follower, mut firsts) = (Shard::new(), Receipts::default(), Vec::new());
+    for second in 0..90 {
+        for id in second * PER_SECOND..(second + 1) * PER_SECOND {
+            let claim = shard.write(session(id), 1, b"ok");
+            shard.release(claim);
+            firsts.extend((id % PER_SECOND == 0).then_some((SessionId(id), claim)));
+        }
+        shard.idle(SECOND);
+        follower.apply(&std::mem::take(&mut shard.log)).unwrap();
+        follower.drop_forgotten_tombstones();
+    }
+    assert!(follower.memory_bytes() < shard.receipts.memory_bytes() * 5 / 4);
+    for (id, claim) in firsts {
+        let is_refused = follower.check(&claim, shard.open()) == Verdict::Stale;
+        assert!(is_refused || follower.may_have_forgotten(id, claim.stamp));
+        assert!(is_refused || shard.receipts.may_have_forgotten(id, claim.stamp));
+    }
+}
+
+#[test]
 fn large_replies_are_counted_until_they_have_arrived_and_never_make_a_large_step() {
     let (mut shard, large) = (Shard::new(), vec![7; MIB]);
     let callers = (0..4).flat_map(|n| [session(n.into()), slot(n)]);

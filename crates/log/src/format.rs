@@ -47,7 +47,7 @@ pub(crate) fn padded(payload_bytes: u64) -> u64 {
 }
 
 /// The position after a payload of this length and hash.
-pub(crate) fn chain(prev: Position, len: u64, hash: u64) -> Position {
+pub fn chain(prev: Position, len: u64, hash: u64) -> Position {
     Position {
         offset: prev.offset.saturating_add(len),
         checksum: hash_words([prev.offset, prev.checksum, len, hash]),

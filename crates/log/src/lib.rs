@@ -29,13 +29,13 @@ mod salvage;
 mod shared_log;
 mod writer;
 
-pub use format::{Footprint, end_with};
+pub use format::{Footprint, chain, end_with};
 pub use fs::{
     DiskFs, DiskImage, DiskProgress, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES,
     SharedMemory, Stamp, Stat, TailMemory, Volume, WriteFile, give_back_buffers, is_media_error,
     remake_in_place, write_in_place,
 };
 pub use hashed::{Hashed, Recent, RunningHash};
-pub use replica::{LoadError, Replica, room_for};
+pub use replica::{LoadError, Replay, Replica, room_for};
 pub use shared_log::{SharedLog, SharedLogDir, SharedLogId, SharedLogLimits, Tidying};
 pub use writer::{Limits, Recipient, SnapshotPhase, Writer};

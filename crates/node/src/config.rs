@@ -219,6 +219,10 @@ pub struct Knobs {
     #[arg(long, value_name = "BOOL", default_value_t = Knobs::default().mirrors)]
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     pub mirrors: bool,
+    /// With two copies, keep each shard in a second machine's spare memory, so that a failover loads nothing
+    #[arg(long, value_name = "BOOL", default_value_t = Knobs::default().followers)]
+    #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
+    pub followers: bool,
     // A worker whose turns are long is relieved without this, which took reply p99 at 6M/s from tens
     // of milliseconds to under two (journal/830-relieving-a-worker-by-its-turns.md). It is off because
     // each migration pauses a shard. Set it to level the workers before any is slowed.
@@ -269,6 +273,7 @@ impl Default for Knobs {
             evict_stalled_ms: 4000,
             on_crash: OnCrash::default(),
             mirrors: true,
+            followers: true,
             balance_above: None,
             relay_above: LARGE_CLUSTER_WORKERS,
             max_memory: None,

@@ -15,7 +15,7 @@ use crate::{
     Ack, BackupAsk, BackupPart, Census, ChainClosed, ClusterStatus, Deletions, Detour, Dispute,
     Feed, Figures, FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Grant, Job, Join,
     KeptOffer, LastReports, Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream,
-    Outline, Point, Probe, ProgressReport, Published, Readings, RenewalRequest, RestoreId,
+    Outline, Point, Probe, ProgressReport, Published, Purpose, Readings, RenewalRequest, RestoreId,
     RestoreStep, Revision, Risk, SavedReports, Show, StepResults, Steps, StopMirror, Survey, Term,
     ToMirror, Verdict, WaiterId, WorkerId,
 };
@@ -158,7 +158,8 @@ pub enum WorkerToWorker {
     /// process of this cluster. Another may have its address by now.
     JobsFor(ClusterId, Incarnation),
     /// The revision is that of the view in which the owner saw that the replica host has a copy.
-    Job(ShardId, Revision, Job),
+    /// The position ends the last whole version that the owner knows to be committed.
+    Job(ShardId, Revision, Position, Job),
     Ack(ShardId, Ack),
     /// From a worker that drives chains, after `JobsFor`, to one that runs their steps.
     Steps(Steps),
@@ -236,9 +237,8 @@ pub enum CoordinatorToNode {
     /// The leader to their owner: clean stops are about to leave these shards unable to commit.
     /// Take no more requests for them, and release each once it is committed.
     ReleaseShards(Vec<(ShardId, Epoch)>),
-    /// The leader, over and over, to the replica host to which a shard is about to move: load your copy
-    /// ahead of time. This position is committed.
-    RemotePreload(ShardId, Position),
+    /// The leader to a replica host, until it reports the same: follow these shards, and no others.
+    Follow(Vec<(ShardId, Purpose)>),
     /// The part of an `AskToDelete` that is proved to be safe.
     MayDelete(Deletions),
     /// The leader to a worker, each second while it matters: one of its disks must keep room for a

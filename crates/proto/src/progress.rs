@@ -37,10 +37,11 @@ pub struct ProgressReport {
     pub is_stopping: bool,
     /// Sent now and then, and whenever a shard's stage changes.
     pub states: Vec<ShardState>,
-    /// Sent with `states`: the preloads that are over, with what each loaded unless it failed.
-    /// A shard that is out of service and still in this worker's memory counts as preloaded.
-    pub preloaded: Option<Vec<(ShardId, Option<Position>)>>,
-    /// Sent with `states`: a number that changes while its loads and preloads make progress.
+    /// Sent with `states`: the shards that are out of service and still in its memory, each at its position.
+    pub kept: Option<Vec<(ShardId, Position)>>,
+    /// Sent with `states`.
+    pub followed: Option<Followed>,
+    /// Sent with `states`: a number that changes while its loads and followers read files.
     pub work_done: Option<u64>,
     /// The sum of what its clients have sent since it last gave one.
     pub readings: Option<Box<Readings>>,
@@ -87,6 +88,47 @@ pub struct WorkerMemory {
     pub limit_bytes: Option<u64>,
     /// It refuses writes for want of memory, or has lately done so and has little more room now.
     pub is_full: bool,
+    /// What its followers take. They give way to `used_bytes`, and are no part of it.
+    pub followed_bytes: u64,
+}
+
+/// Why the leader wants a worker to follow a shard's log in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The owner may fail. This takes only memory that is spare.
+    Failover,
+    /// The shard is about to move there.
+    Move,
+}
+
+/// How far a follower has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Following {
+    /// It is reading the files from the start.
+    Reading,
+    /// It has the shard in memory, but is [far](Self::is_far) from what it knows to be committed.
+    Behind,
+    Warm(Position),
+    /// It has no room for the shard, or cannot read the files.
+    GivenUp,
+}
+
+impl Following {
+    /// Whether it would take more than some tens of milliseconds to replay the log between the two.
+    pub fn is_far(from: Position, to: Position) -> bool {
+        to.offset.saturating_sub(from.offset) > 2 << 20
+    }
+}
+
+/// A worker's followers. Both lists are in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Followed {
+    /// What a leader last asked for.
+    pub asked: Vec<(ShardId, Purpose)>,
+    /// Those that have begun, with any that are for a migration.
+    pub shards: Vec<(ShardId, Following)>,
+    /// How much more memory they could take.
+    pub free_bytes: u64,
 }
 
 /// The part of a [`ProgressReport`] that commits wait for. It may come late, twice or out of order.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{Epoch, Position, ShardId, Time};
+use tidemark_log::LoadError;
 use tidemark_proto::{Layout, Phase, Placement, Revision, ShardState, Stage};
 
 use super::disk::Recovered;
@@ -19,7 +20,11 @@ use super::shard::Garbage;
 const RELOAD_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Loads(BTreeMap<ShardId, Load>);
+pub(super) struct Loads {
+    all: BTreeMap<ShardId, Load>,
+    /// The last position of each shard that this node's copy was found not to reach.
+    lagged_at: BTreeMap<ShardId, Position>,
+}
 
 struct Load {
     /// The committed position. While the shard is out of service, it does not move.
@@ -28,6 +33,7 @@ struct Load {
     given: Option<Epoch>,
     step: Step,
     last_failure: Option<String>,
+    has_logged: bool,
 }
 
 enum Step {
@@ -45,63 +51,89 @@ impl Loads {
     /// Keeps a shard that has been taken from this worker.
     pub fn keep(&mut self, shard: ShardId, position: Position, recovered: Box<Recovered>) {
         let step = Step::InMemory(recovered);
-        self.0.insert(shard, Load { position, given: None, step, last_failure: None });
+        self.all.insert(
+            shard,
+            Load { position, given: None, step, last_failure: None, has_logged: false },
+        );
     }
 
-    /// Drops whatever is of no more use. `given` has the epoch of each of this worker's shards.
+    /// Drops whatever is of no more use. `given` has the epoch of each of this worker's shards. Returns
+    /// the shards in memory that another worker now serves.
     pub fn follow(
         &mut self,
         layout: &Layout,
         given: impl Fn(ShardId) -> Option<Epoch>,
-        garbage: &mut Garbage,
-    ) {
-        for (shard, mut load) in std::mem::take(&mut self.0) {
+    ) -> Vec<(ShardId, Position, Box<Recovered>)> {
+        let mut left = Vec::new();
+        for (shard, mut load) in std::mem::take(&mut self.all) {
             let has_changed_hands = std::mem::replace(&mut load.given, given(shard)) != load.given;
             load.last_failure.take_if(|_| has_changed_hands);
             let has_begun = matches!(load.step, Step::Reading(_) | Step::InMemory(_));
             if layout.shards[shard.index()].phase == Phase::Loading(load.position)
                 && (has_begun || !has_changed_hands)
             {
-                self.0.insert(shard, load);
-            } else {
-                garbage.push(Box::new(load));
+                self.all.insert(shard, load);
+            } else if let Step::InMemory(recovered) = load.step {
+                left.push((shard, load.position, recovered));
             }
         }
+        left
     }
 
     /// Plans to load a shard that this worker has been given, unless it has begun to.
     pub fn want(&mut self, shard: ShardId, epoch: Epoch, position: Position, now: Time) {
         let (given, step) = (Some(epoch), Step::Due(now));
-        self.0.entry(shard).or_insert(Load { position, given, step, last_failure: None });
+        self.all.entry(shard).or_insert(Load {
+            position,
+            given,
+            step,
+            last_failure: None,
+            has_logged: false,
+        });
     }
 
     /// The loads that the disk should begin now.
-    pub fn poll_reads(&mut self, now: Time) -> Vec<(ShardId, Epoch, Position)> {
+    pub fn poll_reads(
+        &mut self,
+        now: Time,
+        may_begin: impl Fn(ShardId) -> bool,
+    ) -> Vec<(ShardId, Epoch, Position)> {
         let begin = |(&shard, load): (&ShardId, &mut Load)| {
-            let epoch = load.given.filter(|_| matches!(load.step, Step::Due(at) if at <= now))?;
+            let epoch = load
+                .given
+                .filter(|_| matches!(load.step, Step::Due(at) if at <= now && may_begin(shard)))?;
             load.step = Step::Reading(epoch);
             Some((shard, epoch, load.position))
         };
-        self.0.iter_mut().filter_map(begin).collect()
+        self.all.iter_mut().filter_map(begin).collect()
     }
 
+    /// No commit waits for every copy. So if the shard `has_peers`, a short log is an error only once
+    /// the leader has come back to it.
     pub fn handle_read(
         &mut self,
         now: Time,
-        shard: ShardId,
-        epoch: Epoch,
-        result: Result<Box<Recovered>, String>,
+        (shard, epoch): (ShardId, Epoch),
+        result: Result<Box<Recovered>, LoadError>,
+        has_peers: bool,
         garbage: &mut Garbage,
     ) {
         let is_awaited = |it: &&mut Load| matches!(it.step, Step::Reading(asked) if asked == epoch);
-        let Some(load) = self.0.get_mut(&shard).filter(is_awaited) else {
+        let Some(load) = self.all.get_mut(&shard).filter(is_awaited) else {
             return garbage.push(Box::new(result));
         };
         match result {
             Ok(recovered) => load.step = Step::InMemory(recovered),
-            Err(reason) => {
+            Err(error) => {
                 reached("worker: cannot load a shard");
-                if load.last_failure.as_ref() != Some(&reason) {
+                let (reason, position) = (error.to_string(), load.position);
+                let is_short = has_peers && matches!(error, LoadError::Behind { .. });
+                if is_short && self.lagged_at.insert(shard, position) != Some(position) {
+                    tracing::info!(%shard, "this copy lacks the last commits, so another is tried");
+                } else if !std::mem::replace(&mut load.has_logged, true)
+                    || load.last_failure.as_ref() != Some(&reason)
+                {
+                    reached("worker: logs that it cannot serve a shard");
                     tracing::error!(%shard, "cannot serve: {reason}");
                 }
                 (load.step, load.last_failure) = (Step::Due(now + RELOAD_AFTER), Some(reason));
@@ -117,7 +149,7 @@ impl Loads {
         let mut ready = self.in_memory().filter(|&(id, _, it)| self.is_given(id) && is_wanted(it));
         let (shard, ..) = ready.next()?;
         drop(ready);
-        let Load { position, step, .. } = self.0.remove(&shard)?;
+        let Load { position, step, .. } = self.all.remove(&shard)?;
         let Step::InMemory(recovered) = step else { unreachable!("it is ready") };
         Some((shard, position, recovered))
     }
@@ -130,25 +162,29 @@ impl Loads {
             load.step = Step::Vacating(revision);
             Some(shard)
         };
-        self.0.iter_mut().filter_map(begin).collect()
+        self.all.iter_mut().filter_map(begin).collect()
     }
 
     pub fn handle_vacated(&mut self, shard: ShardId, revision: Revision) {
         let is_awaited = |it: &&mut Load| matches!(it.step, Step::Vacating(at) if at == revision);
-        self.0
+        self.all
             .get_mut(&shard)
             .filter(is_awaited)
             .into_iter()
             .for_each(|it| it.step = Step::Vacated);
     }
 
+    pub fn has(&self, shard: ShardId) -> bool {
+        self.all.contains_key(&shard)
+    }
+
     pub fn is_given(&self, shard: ShardId) -> bool {
-        self.0.get(&shard).is_some_and(|load| load.given.is_some())
+        self.all.get(&shard).is_some_and(|load| load.given.is_some())
     }
 
     /// The shards that are in memory, each with its position.
     pub fn in_memory(&self) -> impl Iterator<Item = (ShardId, Position, &Recovered)> {
-        self.0.iter().filter_map(|(&shard, load)| match &load.step {
+        self.all.iter().filter_map(|(&shard, load)| match &load.step {
             Step::InMemory(recovered) => Some((shard, load.position, &**recovered)),
             _ => None,
         })
@@ -156,7 +192,7 @@ impl Loads {
 
     /// Of the shards that this worker has been given.
     pub fn states(&self) -> impl Iterator<Item = ShardState> {
-        self.0.iter().filter_map(|(&shard, load)| {
+        self.all.iter().filter_map(|(&shard, load)| {
             let stage = match load.step {
                 Step::Vacated => Stage::Vacated,
                 _ => load.last_failure.clone().map_or(Stage::Loading, Stage::Unloadable),

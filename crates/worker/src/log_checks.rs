@@ -29,6 +29,6 @@ impl LogReader {
     /// Blocks.
     pub fn check(&self, LogCheck { cluster, shard, position }: LogCheck) -> Result<(), LoadError> {
         let replica = Replica::new(self.volume.shard(shard), cluster, shard);
-        replica.with_shared_log_dir(self.shared_log_dir.clone()).preload(position, &mut |_| Ok(()))
+        replica.with_shared_log_dir(self.shared_log_dir.clone()).check(position)
     }
 }

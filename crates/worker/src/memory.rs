@@ -2,6 +2,7 @@
 //!
 //! It has the shards' data, scripts and receipts, and the subscriptions. Watches take only what those
 //! leave free, and give way as they grow, so a watch that was abandoned never costs a write.
+//! Followers give way in the same manner, and also when the machine is short of memory.
 //!
 //! A worker is *full* from when it refuses writes for want of memory until there is room again.
 
@@ -72,6 +73,7 @@ impl Fullness {
             used_bytes: used_bytes as u64,
             limit_bytes: limit_bytes.map(|it| it as u64),
             is_full: now < self.until,
+            followed_bytes: 0,
         }
     }
 }
@@ -82,6 +84,21 @@ pub(super) fn subscription_bounds(cx: &Context) -> (usize, usize) {
     let own_bytes = cx.audience.get().memory_bytes();
     let room = |used_bytes| room(limit, used_bytes, SUBSCRIPTION_DIVISOR);
     (room(Usage::of(cx).bytes - own_bytes), room(0))
+}
+
+/// How much more than `followed_bytes` the followers may take. It is negative if they must give some back.
+/// They leave clear room under the limit, and take no more than the machine can spare.
+pub(super) fn free_for_followers(
+    cx: &Context,
+    followed_bytes: usize,
+    machine_spare_bytes: Option<i64>,
+) -> i64 {
+    let under_limit = cx.config.tuning.max_memory_bytes.map(|limit| {
+        let watch_bytes: usize = cx.shards.iter().map(|shard| shard.store.watch_bytes()).sum();
+        let taken_bytes = Usage::of(cx).bytes + watch_bytes + followed_bytes;
+        i64::try_from(limit - limit / CLEAR_ROOM_DIVISOR).unwrap_or(i64::MAX) - taken_bytes as i64
+    });
+    under_limit.into_iter().chain(machine_spare_bytes).min().unwrap_or(i64::MAX)
 }
 
 /// Drops the watches that there is no room for, from the shards that have most.

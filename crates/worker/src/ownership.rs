@@ -2,14 +2,13 @@
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Epoch, Frontier, Losses, Position, ShardId, Time, Versions, long_turn};
-use tidemark_log::{TailMemory, Writer};
+use tidemark_log::{LoadError, TailMemory, Writer};
 use tidemark_proto::{CopyQuorum, Phase, Placement, Revision, View};
 
 use super::context::{Context, Timer};
-use super::disk::{Recovered, Work};
+use super::disk::{Recovered, Warm, Work};
+use super::followers::Followers;
 use super::loads::Loads;
-use super::preloads::Preloads;
-use super::remote_preloads::RemotePreloads;
 use super::shard::{Duty, Retiring, Shard};
 use super::tail::{Inheritance, Tail};
 
@@ -21,8 +20,7 @@ const RECENT_BYTES: u64 = 4 << 20;
 #[derive(Default)]
 pub(super) struct Ownership {
     pub loads: Loads,
-    pub preloads: Preloads,
-    pub remote_preloads: RemotePreloads,
+    pub followers: Followers,
     pub tail: Option<Tail>,
 }
 
@@ -83,7 +81,9 @@ impl Ownership {
         }
         let view = cx.view.as_ref().expect("there is a layout to follow");
         let (layout, worldline) = (&view.layout, view.frontier.worldline);
-        self.loads.follow(layout, epoch_of, &mut cx.garbage);
+        for (id, position, recovered) in self.loads.follow(layout, epoch_of) {
+            self.followers.offer(id, Warm::of_served(position, recovered), &mut cx.garbage);
+        }
         for (id, placement) in given {
             if let Some(shard) = cx.shards.get_mut(id) {
                 if shard.is_loaded_only() {
@@ -95,7 +95,7 @@ impl Ownership {
             }
         }
         self.take_loaded(cx, now);
-        self.preloads.follow_layout(cx, &self.loads);
+        self.followers.follow_layout(cx, now);
         cx.uplink.send_states_soon();
     }
 
@@ -128,12 +128,15 @@ impl Ownership {
         for shard in self.loads.poll_vacates(placements, view.revision) {
             cx.disk.push(view, shard, Work::LetGo(view.revision));
         }
-        for (shard, epoch, position) in self.loads.poll_reads(now) {
+        for (shard, epoch, position) in
+            self.loads.poll_reads(now, |shard| !self.followers.is_worth_waiting_for(shard))
+        {
             let seed = view.token_key.hash_seed(shard);
             let has_peers = placements[shard.index()].copies.len() > 1;
             let recent_bytes = if has_peers { RECENT_BYTES } else { 0 };
-            let remote_preloaded = self.remote_preloads.take(shard);
-            let work = Work::Load { epoch, position, seed, recent_bytes, remote_preloaded };
+            let warm = self.followers.take(shard, &mut cx.garbage);
+            tracing::debug!(%shard, is_followed = warm.is_some(), "loading");
+            let work = Work::Load { epoch, position, seed, recent_bytes, warm };
             cx.disk.push(view, shard, work);
             cx.disk.files.note_files(shard, view.revision);
         }
@@ -145,9 +148,11 @@ impl Ownership {
         now: Time,
         id: ShardId,
         epoch: Epoch,
-        result: Result<Box<Recovered>, String>,
+        result: Result<Box<Recovered>, LoadError>,
     ) {
-        self.loads.handle_read(now, id, epoch, result, &mut cx.garbage);
+        tracing::debug!(shard = %id, has_worked = result.is_ok(), "the load is over");
+        let has_peers = cx.view.iter().any(|it| it.layout.shards[id.index()].copies.len() > 1);
+        self.loads.handle_read(now, (id, epoch), result, has_peers, &mut cx.garbage);
         self.take_loaded(cx, now);
         cx.uplink.send_states_soon();
         cx.timers.set_by(Timer::Chores, now);
@@ -303,8 +308,11 @@ pub(super) fn update_stages(cx: &mut Context, now: Time, expects_mirror: bool) {
                 Duty::Released
             }
             Duty::Adopted => {
-                let node = cx.config.worker.node;
-                let waits = shard.adoption.is_some_and(|it| it.awaits_own_disk(shard, node, now));
+                let next = match view.layout.shards[shard.id.index()].phase {
+                    Phase::Leaving { to } => to,
+                    _ => cx.config.worker.node,
+                };
+                let waits = shard.adoption.is_some_and(|it| it.awaits_disk(shard, next, now));
                 let is_done = is_committed
                     || (planted("release a tail once it is persisted")
                         && shard.versions.oldest_unpersisted().is_none());

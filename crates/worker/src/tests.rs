@@ -496,7 +496,7 @@ fn a_job_is_taken_only_on_a_link_that_names_this_cluster_and_this_process() {
                 WorkerToWorker::JobsFor(ClusterId(cluster), Incarnation(replica_host)),
             );
         }
-        rig.tell(rig.visitor, WorkerToWorker::Job(SHARD, Revision(99), job));
+        rig.tell(rig.visitor, WorkerToWorker::Job(SHARD, Revision(99), Position::default(), job));
         rig.worker.poll_disk().is_some()
     };
     let openings = [Some((1, 1)), Some((2, 1)), Some((1, 2)), None];

@@ -10,8 +10,8 @@ use tidemark_dpr::{
     CutFinder, Deps, Epoch, NodeId, Position, ShardId, Time, Timers, Version, WorldLine,
 };
 use tidemark_proto::{
-    Change, CopyQuorum, Join, Phase, Placement, Revision, ShardState, Step, View, WorkerId,
-    WorkerMemory,
+    Change, CopyQuorum, Followed, Following, Join, Member, Phase, Placement, Revision, ShardState,
+    Step, View, WorkerId, WorkerMemory,
 };
 
 use super::disks::Disks;
@@ -61,25 +61,19 @@ pub(super) struct Heard {
     pub end_awaited_since: Option<Time>,
 }
 
-/// What each worker last said that it had preloaded.
+/// The shards that each worker last said that it keeps in memory while they are out of service.
 #[derive(Default)]
-pub(super) struct Preloads(BTreeMap<WorkerId, Vec<(ShardId, Option<Position>)>>);
+pub(super) struct Kept(BTreeMap<WorkerId, Vec<(ShardId, Position)>>);
 
-impl Preloads {
-    pub fn note(&mut self, worker: WorkerId, shards: Vec<(ShardId, Option<Position>)>) {
+impl Kept {
+    pub fn note(&mut self, worker: WorkerId, shards: Vec<(ShardId, Position)>) {
         self.0.insert(worker, shards);
-    }
-
-    /// Once `worker` has ended a preload of `shard`, the position that it loaded unless it failed.
-    pub fn outcome(&self, worker: WorkerId, shard: ShardId) -> Option<Option<Position>> {
-        let mut preloaded = self.0.get(&worker)?.iter();
-        preloaded.find(|(id, _)| *id == shard).map(|(_, position)| *position)
     }
 
     /// The workers that last said that they have `shard` in memory at `position`.
     pub fn holding(&self, shard: ShardId, position: Position) -> impl Iterator<Item = WorkerId> {
         let all = self.0.iter();
-        all.filter(move |(_, it)| it.contains(&(shard, Some(position)))).map(|(&worker, _)| worker)
+        all.filter(move |(_, it)| it.contains(&(shard, position))).map(|(&worker, _)| worker)
     }
 }
 
@@ -110,7 +104,9 @@ pub(super) struct Context {
     pub disks: Disks,
     /// By shard.
     pub heard: Vec<Heard>,
-    pub preloads: Preloads,
+    pub kept: Kept,
+    /// What each worker last said of its followers, and which process said it.
+    pub followed: BTreeMap<WorkerId, (Member, Followed)>,
     pub saved: Saved,
     pub finder: CutFinder,
     /// When the oldest report that no search has seen arrived.
@@ -151,7 +147,8 @@ impl Context {
             domains: Domains::of(view.layout.nodes.keys().copied(), &view.zones),
             disks: Disks::new(config.mark_seed()),
             heard: vec![Heard::default(); view.settings.shards],
-            preloads: Preloads::default(),
+            kept: Kept::default(),
+            followed: BTreeMap::new(),
             saved: Saved::default(),
             finder,
             unsearched_since: None,
@@ -284,6 +281,21 @@ impl Context {
     pub fn memory_of(&self, now: Time, worker: WorkerId) -> Option<WorkerMemory> {
         let memory = self.roster.admitted(&self.view.layout, worker)?.memory;
         memory.filter(|_| self.roster.is_up(now, &self.view.layout, worker))
+    }
+
+    pub fn followed_by(&self, worker: WorkerId) -> Option<&Followed> {
+        let (member, followed) = self.followed.get(&worker)?;
+        (self.view.layout.member(worker) == Some(*member)).then_some(followed)
+    }
+
+    pub fn following(&self, worker: WorkerId, shard: ShardId) -> Option<Following> {
+        let shards = &self.followed_by(worker)?.shards;
+        Some(shards[shards.binary_search_by_key(&shard, |it| it.0).ok()?].1)
+    }
+
+    /// The shard's committed position, unless that is partway through a version.
+    pub fn whole_position(&self, shard: ShardId) -> Option<Position> {
+        (!self.finder.cut().is_held(shard)).then(|| self.finder.positions()[shard.index()])
     }
 
     pub fn is_fit(&self, now: Time, worker: WorkerId) -> bool {

@@ -346,9 +346,10 @@ impl Leader {
         }
         report.states.iter().for_each(|state| self.notes.census.note_state(cx, state));
         report.states.drain(..).for_each(|state| cx.note_state(report.revision, state));
-        if let Some(shards) = report.preloaded.take() {
-            cx.preloads.note(worker, shards);
+        if let Some(shards) = report.kept.take() {
+            cx.kept.note(worker, shards);
         }
+        cx.followed.extend(report.followed.take().map(|it| (worker, (member, it))));
         // Version numbers from before a rollback have been given out again.
         if report.worldline != cx.view.frontier.worldline && !planted("take old reports") {
             return;

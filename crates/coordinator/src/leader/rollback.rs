@@ -29,7 +29,7 @@ use tidemark_proto::{Change, CoordinatorToNode, CopyState, Links, WorkerId};
 use super::context::Context;
 use super::failures::{LOST_ITS_COPIES, blame, failed_shards, is_loss, may_more_have_failed};
 use super::mirrors::expects_offer;
-use super::placement::Placer;
+use super::placement::{Placer, warm_node};
 use super::saved_reports;
 use super::status::MAX_ROLLBACKS;
 
@@ -246,7 +246,7 @@ fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failu
     }
     log_missing_offers(cx, &failure.shards);
     // An owner cannot undo a part of a version, so a shard that is still held is loaded again.
-    let has_held = cut.held().len() > 0;
+    let held: BTreeSet<_> = cut.held().collect();
     failure.shards.extend(cut.held().filter(|_| !planted("a held shard keeps its version")));
     let owners = failure.shards.iter().filter(|&&it| saved_reports::end_of(cx, it).is_some());
     let stopped: BTreeSet<_> = owners.map(|&shard| cx.view.layout.owner(shard)).collect();
@@ -256,12 +256,14 @@ fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failu
     let cut = if planted("the old cut forgets the part") { cut.rounded_up() } else { cut };
     let recovery = Recovery::new(cut, now.wall).with_failed(&failure.shards);
     cx.decide(Change::RolledBack(ended, Arc::new(recovery)));
-    if has_held {
+    if !held.is_empty() {
         reached("mirrors: a rollback keeps a part of a version");
         cx.decide_cut();
     }
     for &shard in &failure.shards {
-        placer.assign(cx, now.time, shard, cx.view.layout.shards[shard.index()].owner);
+        // An owner that lives has any other shard in memory still.
+        let warm = warm_node(cx, now.time, shard).filter(|_| held.contains(&shard));
+        placer.assign(cx, now.time, shard, warm.unwrap_or(cx.placement(shard).owner));
     }
     failure.causes.iter().for_each(|(&worker, cause)| blame(cx, now.time, worker, cause));
     let causes = failure.causes.iter().take(MAX_LOGGED_CAUSES).map(|(worker, cause)| match stopped

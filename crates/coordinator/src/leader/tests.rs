@@ -105,6 +105,7 @@ impl Rig {
             fall_back_after: None,
             evict_stalled_after: None,
             balance_above: None,
+            follow_above_bytes: None,
             max_memory_bytes: None,
             min_checkpoint: Duration::ZERO,
             large_above: tidemark_membership::LARGE_CLUSTER_WORKERS,

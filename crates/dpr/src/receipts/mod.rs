@@ -435,6 +435,22 @@ impl Receipts {
         !self.is_swept()
     }
 
+    /// For a follower, which never sweeps. Drops the tombstones that the log shows its owner to have dropped.
+    pub fn drop_forgotten_tombstones(&mut self) {
+        self.sessions.tombstones.drop_before(self.forgotten.max(self.horizon));
+    }
+
+    /// Whether it has the receipts and chains of another that has been loaded from a later snapshot.
+    /// Tombstones are left out, since any load may bring back some that were dropped.
+    pub fn has_answers_of(&self, other: &Receipts) -> bool {
+        fn sessions(of: &Receipts) -> BTreeMap<SessionId, impl PartialEq> {
+            of.sessions.receipts.entries().iter().map(|(id, receipt)| (*id, receipt)).collect()
+        }
+        sessions(self) == sessions(other)
+            && self.slots.has_answers_of(&other.slots)
+            && self.chains == other.chains
+    }
+
     fn is_swept(&self) -> bool {
         self.sweep == (Walk(Some(0)), Walk(Some(0)))
     }

@@ -167,6 +167,17 @@ impl Slots {
         }
     }
 
+    /// An undo is not logged, so either may have an empty slot where the other has a receipt that is over.
+    pub fn has_answers_of(&self, other: &Slots) -> bool {
+        other.clients.iter().all(|(&id, client)| {
+            let mut slots = (0..).zip(&client.slots);
+            slots.all(|(slot, held)| {
+                held.serial == 0
+                    || self.get(id, slot).is_some_and(|it| it == held || it.serial == 0)
+            })
+        })
+    }
+
     pub fn cost(&self, client: ClientId, slot: u16) -> SlotCost {
         let index = self.guess(client).or_else(|| self.clients.get_index_of(&client));
         let slots = index.map_or(&[][..], |index| &self.clients[index].slots);

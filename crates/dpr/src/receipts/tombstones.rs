@@ -173,11 +173,22 @@ impl Tombstones {
                 forgotten = forgotten.max(Some(oldest.newest));
                 reached("receipts: tombstones are dropped for room");
             }
-            self.bytes -= oldest.table.memory_bytes();
-            self.generations.pop_front();
-            self.dropped += 1;
+            self.drop_oldest();
         }
         forgotten
+    }
+
+    /// Drops the oldest generations, for as long as all their stamps are below this one.
+    pub fn drop_before(&mut self, stamp: Stamp) {
+        while self.generations.front().is_some_and(|oldest| oldest.newest < stamp) {
+            self.drop_oldest();
+        }
+    }
+
+    fn drop_oldest(&mut self) {
+        let oldest = self.generations.pop_front().expect("there is one to drop");
+        self.bytes -= oldest.table.memory_bytes();
+        self.dropped += 1;
     }
 
     /// The numbers of the generations that a snapshot must write. Later ones are in the log.

@@ -147,7 +147,7 @@ fn check_size(found: u64, written: u64) -> io::Result<()> {
 }
 
 /// A file being read.
-pub trait ReadFile {
+pub trait ReadFile: Send {
     fn size(&self) -> u64;
 
     /// Fills `buffer`, or fails. A bad sector fails only the reads that touch it.

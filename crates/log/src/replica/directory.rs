@@ -39,8 +39,6 @@ pub(super) struct Directory {
     pub bad_sector: Option<(String, io::Error)>,
     /// The files were read on a read-only file system, which could not sync them first.
     pub is_unsynced: bool,
-    /// A preload has begun from these files, and its load will need the log since then.
-    pub is_shared: bool,
     last_number: u64,
     segment: Option<Appender>,
     snapshot: Option<Appender>,
@@ -69,7 +67,6 @@ impl Directory {
             segment_bytes: SEGMENT_BYTES,
             bad_sector: None,
             is_unsynced: false,
-            is_shared: false,
             last_number: 0,
             segment: None,
             snapshot: None,

@@ -10,9 +10,10 @@ use super::LoadError;
 use super::directory::{Directory, Result};
 use super::files::SnapshotCheck;
 use super::files::Span;
-use super::index::{IN_SHARED_LOG, RecoveryPlan};
+use super::index::{IN_SHARED_LOG, Place, RecoveryPlan};
 use crate::format::{FileKind, FileName, Footprint, Kind, padded};
 use crate::hashed::Recent;
+use crate::records::Records;
 
 pub(super) type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), String>;
 
@@ -29,22 +30,15 @@ impl Directory {
         Ok(self.take_over(&plan))
     }
 
-    /// The rest of a load, after one that only read as far as `base`.
-    pub fn load_after(
-        &mut self,
-        base: Position,
-        target: Position,
-        apply: Apply<'_>,
-    ) -> Result<Footprint> {
+    pub fn survey_beside_writer(&mut self) -> Result<()> {
         let (listing, mut known) = (self.list()?, std::mem::take(&mut self.index));
         // The files that were being written may have been read in the middle of a write.
         let newest = known.files.keys().rfind(|name| name.kind == FileKind::Segment).copied();
         known.files.retain(|&name, file| Some(name) != newest && file.extent().is_some());
-        self.survey(&listing, known, &mut |_, _, _| {})?;
-        self.replay_after(base, target, apply)
+        self.survey(&listing, known, &mut |_, _, _| {})
     }
 
-    /// The same, if the index is true of the disk.
+    /// The rest of a load, after one that only read as far as `base`. The index must be true of the disk.
     pub fn replay_after(
         &mut self,
         base: Position,
@@ -102,40 +96,17 @@ impl Directory {
     pub fn replay(&mut self, plan: &RecoveryPlan, apply: Apply<'_>) -> Result<()> {
         if let Some((name, span)) = plan.snapshot {
             reached("log: a shard loads from a snapshot");
-            self.replay_snapshot(name, span, apply)?;
+            replay_snapshot(self.read(name)?, span, apply).map_err(|it| self.explain(name, it))?;
         }
         for run in plan.blocks.chunk_by(|a, b| a.file == b.file) {
             let name = run[0].file;
             if name == IN_SHARED_LOG {
                 let mut blocks = run.iter().map(|place| &self.index.staged[place.at as usize].1);
                 let applied = blocks.try_for_each(|payload| apply(&payload.bytes));
-                applied.map_err(|reason| self.rejected(name, reason))?;
+                applied.map_err(|reason| self.explain(name, Fault::Rejected(reason)))?;
                 continue;
             }
-            let mut records = self.read(name)?;
-            for place in run {
-                let intact = records.revisit(place.at, &place.block);
-                if !intact.map_err(|error| self.unreadable(name, error))? {
-                    return Err(self.damaged(name));
-                }
-                apply(records.payload()).map_err(|reason| self.rejected(name, reason))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn replay_snapshot(&mut self, name: FileName, span: Span, apply: Apply<'_>) -> Result<()> {
-        let mut records = self.read(name)?;
-        let mut check = SnapshotCheck::default();
-        while check.span != Some(span) {
-            match records.next().map_err(|error| self.unreadable(name, error))? {
-                Some((_, record)) if check.accept(&record, records.payload()) => {
-                    if record.kind == Kind::Chunk {
-                        apply(records.payload()).map_err(|reason| self.rejected(name, reason))?;
-                    }
-                }
-                _ => return Err(self.damaged(name)),
-            }
+            replay_blocks(self.read(name)?, run, apply).map_err(|it| self.explain(name, it))?;
         }
         Ok(())
     }
@@ -151,11 +122,52 @@ impl Directory {
         }
     }
 
-    fn damaged(&self, name: FileName) -> LoadError {
-        LoadError::Damaged { shard: self.identity.shard, file: self.path(name) }
+    fn explain(&self, name: FileName, fault: Fault) -> LoadError {
+        let (shard, file) = (self.identity.shard, self.path(name));
+        match fault {
+            Fault::Unreadable(error) => self.unreadable(name, error),
+            Fault::Damaged => LoadError::Damaged { shard, file },
+            Fault::Rejected(reason) => LoadError::Rejected { shard, file, reason },
+        }
     }
+}
 
-    fn rejected(&self, name: FileName, reason: String) -> LoadError {
-        LoadError::Rejected { shard: self.identity.shard, file: self.path(name), reason }
+/// Why one file could not be replayed.
+pub(super) enum Fault {
+    Unreadable(io::Error),
+    Damaged,
+    Rejected(String),
+}
+
+pub(super) fn replay_blocks(
+    mut records: Records,
+    places: &[Place],
+    apply: Apply<'_>,
+) -> std::result::Result<(), Fault> {
+    for place in places {
+        if !records.revisit(place.at, &place.block).map_err(Fault::Unreadable)? {
+            return Err(Fault::Damaged);
+        }
+        apply(records.payload()).map_err(Fault::Rejected)?;
     }
+    Ok(())
+}
+
+pub(super) fn replay_snapshot(
+    mut records: Records,
+    span: Span,
+    apply: Apply<'_>,
+) -> std::result::Result<(), Fault> {
+    let mut check = SnapshotCheck::default();
+    while check.span != Some(span) {
+        match records.next().map_err(Fault::Unreadable)? {
+            Some((_, record)) if check.accept(&record, records.payload()) => {
+                if record.kind == Kind::Chunk {
+                    apply(records.payload()).map_err(Fault::Rejected)?;
+                }
+            }
+            _ => return Err(Fault::Damaged),
+        }
+    }
+    Ok(())
 }

@@ -8,10 +8,10 @@ mod beside;
 mod directory;
 mod error;
 mod files;
+mod following;
 mod index;
 mod loading;
 mod one_pass;
-mod preload;
 mod room;
 mod scrub;
 mod staging;
@@ -25,6 +25,7 @@ use tidemark_proto::copy::{Ack, Job, Payload, Reach, Reply, StreamId, Work};
 use self::directory::Directory;
 pub use self::error::LoadError;
 use self::files::Span;
+pub use self::following::Replay;
 pub(crate) use self::room::MIN_FREE_BYTES;
 pub use self::room::room_for;
 use crate::format::{Footprint, Identity, Kind, Record, digest};
@@ -57,8 +58,6 @@ struct Stream {
     has_committed: bool,
     /// The offset that `tip` must reach before the copy is swept. `None` once it has been.
     whole_at: Option<u64>,
-    /// A prune that was put off because the directory is shared.
-    owed_prune: Option<Position>,
 }
 
 struct Snapshot {
@@ -232,7 +231,6 @@ impl Replica {
             unwritable: None,
             has_committed,
             whole_at: Some(owners_tip),
-            owed_prune: None,
         });
         stream.sweep_if_whole(&mut self.directory);
         stream.check_writable(&mut self.directory);
@@ -334,10 +332,7 @@ impl Stream {
             }
             (Work::Prune { committed }, _) => {
                 self.flush(directory)?;
-                self.owed_prune = directory.is_shared.then_some(committed);
-                if !directory.is_shared {
-                    directory.prune(committed)?;
-                }
+                directory.prune(committed)?;
                 directory.measure_room();
                 self.has_committed = self.has_committed || directory.index.plan(committed).is_ok();
             }

@@ -40,6 +40,8 @@ const BRITTLE_STORE_EVERY: u64 = 7;
 const ZONES_EVERY: u64 = 5;
 /// So many seeds in so many may have mirrors, if they have two copies.
 const MIRRORS_IN: (u64, u64) = (8, 11);
+/// The same for followers.
+const FOLLOWERS_IN: (u64, u64) = (12, 17);
 const TWO_HOPS_IN: (u64, u64) = (4, 13);
 const STATES_AGE: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -67,6 +69,7 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
         store_bytes_per_swap: if seed % 3 == 2 { 30 } else { ETCD_BYTES_PER_SWAP },
         max_witnesses: if seed % 16 < 8 { MAX_WITNESSES } else { 3 },
         on_crash: campaign.on_crash,
+        has_followers: seed % FOLLOWERS_IN.1 < FOLLOWERS_IN.0,
         // The others leave receipts unpinned, as most are in real use.
         has_late_attempts: !seed.is_multiple_of(3),
         has_two_hops: seed % TWO_HOPS_IN.1 < TWO_HOPS_IN.0,

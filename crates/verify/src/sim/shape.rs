@@ -38,6 +38,9 @@ pub struct Shape {
     // Stories have none unless they ask, since most need a rollback to undo something
     // (journal/297-mirrors-by-default.md).
     pub has_mirrors: bool,
+    // Stories have none unless they ask, since many expect a shard to stay on its node
+    // (journal/840-followers.md). Two random seeds in three have them.
+    pub has_followers: bool,
     /// With more than one, their store is shared.
     pub coordinators: usize,
     /// Half the seeds have only three, so that some nodes are not witnesses.
@@ -137,6 +140,7 @@ impl Shape {
             settings,
             on_crash: OnCrash::Rollback,
             has_mirrors: false,
+            has_followers: false,
             coordinators: dice.pick(&[1, nodes.min(3)]),
             max_witnesses: MAX_WITNESSES,
             evict_stalled_after: Some(evict).filter(|after| !after.is_zero()),

@@ -45,6 +45,7 @@ mod compaction;
 mod demand;
 mod disputes;
 mod dying_workers;
+mod followers;
 mod former_witnesses;
 mod full_shard;
 mod full_workers;

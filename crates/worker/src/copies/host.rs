@@ -7,7 +7,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ShardId, Time};
 use tidemark_proto::{
-    Ack, Deletions, FromMirror, Job, Keep, Link, NodeToCoordinator, Revision, View, WorkerToWorker,
+    Ack, Deletions, FromMirror, Job, Keep, Link, NodeToCoordinator, Phase, Revision, View,
+    WorkerToWorker,
 };
 
 use crate::context::{Context, Timer};
@@ -80,7 +81,8 @@ impl ReplicaHost {
     }
 
     /// After a start, reads the copies that it keeps for others. Their owners cannot serve until it
-    /// has, and they would ask only once they had loaded.
+    /// has, and they would ask only once they had loaded. It also reads those of the shards that it
+    /// has adopted only to hand them to their followers.
     pub fn read_copies(&mut self, cx: &mut Context) {
         if self.unread.is_empty() || !cx.is_admitted() {
             return;
@@ -88,13 +90,16 @@ impl ReplicaHost {
         let (view, me) = (cx.view.as_ref().expect("it is admitted"), cx.config.worker);
         let is_kept = |&shard: &ShardId| {
             view.layout.shards.get(shard.index()).is_some_and(|placement| {
-                placement.owner != me.node
+                (placement.owner != me.node || matches!(placement.phase, Phase::Leaving { .. }))
                     && placement.copies.contains(&me.node)
                     && view.layout.worker_on(me.node, shard) == me
             })
         };
         let kept = std::mem::take(&mut self.unread).into_iter().filter(is_kept);
-        kept.for_each(|shard| cx.disk.push(view, shard, Work::Read));
+        for shard in kept {
+            let can_wait = !matches!(view.layout.shards[shard.index()].phase, Phase::Loading(_));
+            cx.disk.push(view, shard, Work::Read { can_wait });
+        }
     }
 
     pub fn forward_acks(

@@ -4,14 +4,18 @@
 //! [`disk_jobs`] decides which are done together, and [`threads`] runs them.
 
 mod disk_jobs;
+mod following;
 mod inventory;
 mod recovered;
 
+use std::mem;
+
 use tidemark_dpr::{ClusterId, Epoch, MirrorStream, Position, ShardId};
-use tidemark_log::{Fs, ReadMeter, Replica, SharedLog, SharedLogDir};
+use tidemark_log::{Fs, LoadError, ReadMeter, Replay, Replica, SharedLog, SharedLogDir};
 use tidemark_proto::{Ack, Job, Keep, Link, Revision};
 
 pub use self::disk_jobs::{DiskJob, Disks, Finished};
+pub(super) use self::following::{Advance, Source, Warm};
 pub(super) use self::inventory::Inventory;
 pub(super) use self::recovered::Recovered;
 use self::recovered::load;
@@ -41,26 +45,24 @@ pub(super) enum Work {
         seed: u64,
         /// How much of the end of the log to hand over as well.
         recent_bytes: u64,
-        /// What a `RemotePreload` gave, and its position.
-        remote_preloaded: Option<(Position, Box<Recovered>)>,
+        /// What a follower has of the shard.
+        warm: Option<Warm>,
     },
-    /// Loads a committed position from files that another worker owns, ready for a `Load`.
-    Preload {
-        position: Position,
-        seed: u64,
+    /// Opens the files that lead a follower from `base` to a committed position.
+    OpenReplay {
+        base: Option<Position>,
+        committed: Position,
+        /// Whether another worker of this node owns the files.
+        is_beside_writer: bool,
     },
-    /// Gets a copy's files ready for a `RemotePreload` of this position.
-    Share(Position),
-    /// Undoes that. So does a `Load`.
-    EndSharing,
-    /// Like `Preload`, from a copy that this worker keeps. The copy's jobs go on beside it.
-    RemotePreload {
-        position: Position,
-        seed: u64,
-    },
+    /// It does not wait its turn among the shard's tasks.
+    Advance(Advance),
     /// Reads a copy's files, so that a stream can open at once.
-    Read,
-    /// Drops what a preload loaded.
+    Read {
+        /// Whether the shard is in service without this copy.
+        can_wait: bool,
+    },
+    /// Drops what a follower has learnt of another worker's files. So does any task but a `Load`.
     Forget,
     /// Leaves the files to another process.
     LetGo(Revision),
@@ -93,10 +95,9 @@ pub struct DiskDone(pub(super) Done);
 pub(super) enum Done {
     Acks { origin: Option<Link>, acks: Vec<Ack> },
     Kept { origin: Link, stream: MirrorStream, end: Option<Position> },
-    Load { epoch: Epoch, result: Result<Box<Recovered>, String> },
-    Preload { position: Position, has_worked: bool },
-    Share { has_position: bool },
-    RemotePreload(Option<(Position, Box<Recovered>)>),
+    Load { epoch: Epoch, result: Result<Box<Recovered>, LoadError> },
+    Opened(Option<Replay>),
+    Advanced(Option<Warm>),
     LetGo(Revision),
     Close,
 }
@@ -107,13 +108,20 @@ pub struct ShardDisk {
     shared_log_dir: Option<SharedLogDir>,
     meter: ReadMeter,
     replica: Option<Replica>,
-    preloaded: Option<(Position, Box<Recovered>)>,
+    /// Whether the replica has indexed files that another worker was writing to.
+    is_beside_writer: bool,
 }
 
 impl ShardDisk {
     pub fn new(fs: Box<dyn Fs>) -> ShardDisk {
         let meter = ReadMeter::default();
-        ShardDisk { fs: Some(fs), shared_log_dir: None, meter, replica: None, preloaded: None }
+        ShardDisk {
+            fs: Some(fs),
+            shared_log_dir: None,
+            meter,
+            replica: None,
+            is_beside_writer: false,
+        }
     }
 
     /// Gives it what all of a worker's shards share.
@@ -132,7 +140,7 @@ impl ShardDisk {
         let origin = |task: &DiskTask| task.job().map(|(origin, _)| origin);
         let jobs = tasks.iter().filter_map(|task| Some(task.job()?.1));
         tasks.iter().all(|task| origin(task).is_some() && origin(task) == origin(&tasks[0]))
-            && self.preloaded.is_none()
+            && !self.is_beside_writer
             && self.replica.as_ref().is_some_and(|replica| replica.can_stage(jobs))
     }
 
@@ -155,8 +163,11 @@ impl ShardDisk {
                     .with_meter(self.meter.clone());
                 self.shared_log_dir.take().into_iter().fold(replica, Replica::with_shared_log_dir)
             });
-            let mut preloaded = self.preloaded.take();
-            if !matches!(work, Work::Load { .. }) && preloaded.take().is_some() {
+            let stays_beside_writer =
+                matches!(work, Work::OpenReplay { is_beside_writer: true, .. });
+            let was_beside_writer = mem::replace(&mut self.is_beside_writer, stays_beside_writer);
+            let takes_over = was_beside_writer && matches!(work, Work::Load { warm: Some(_), .. });
+            if was_beside_writer != stays_beside_writer && !takes_over {
                 replica.let_go();
             }
             match work {
@@ -170,37 +181,26 @@ impl ShardDisk {
                     let end = replica.keep(stream.epoch, positions, blocks);
                     done.push(DiskDone(Done::Kept { origin, stream, end }));
                 }
-                Work::Load { epoch, position, seed, recent_bytes, remote_preloaded } => {
-                    let finished = match (preloaded, remote_preloaded) {
-                        (Some((base, it)), _) => {
-                            it.finish(|apply| replica.load_after(base, position, apply))
-                        }
-                        (None, Some((base, it))) => {
-                            it.finish(|apply| replica.load_after_sharing(base, position, apply))
-                        }
-                        (None, None) => None,
-                    };
+                Work::Load { epoch, position, seed, recent_bytes, warm } => {
+                    let warm =
+                        warm.filter(|_| !takes_over || replica.survey_beside_writer().is_ok());
+                    let finished = warm.and_then(|it| it.finish(replica, position, seed));
+                    if takes_over && finished.is_none() {
+                        replica.let_go();
+                    }
                     let result = load(replica, finished, position, seed, recent_bytes);
-                    replica.end_sharing();
                     done.push(DiskDone(Done::Load { epoch, result }));
                 }
-                Work::Preload { position, seed } => {
-                    match Recovered::preload(replica, position, seed) {
-                        Some(recovered) => self.preloaded = Some((position, recovered)),
-                        None => replica.let_go(),
+                Work::OpenReplay { base, committed, is_beside_writer } => {
+                    match is_beside_writer {
+                        // If this fails, the index is empty.
+                        true => drop(replica.survey_beside_writer()),
+                        false => replica.read_files(),
                     }
-                    let has_worked = self.preloaded.is_some();
-                    done.push(DiskDone(Done::Preload { position, has_worked }));
+                    done.push(DiskDone(Done::Opened(replica.open_replay(base, committed))));
                 }
-                Work::Share(position) => {
-                    done.push(DiskDone(Done::Share { has_position: replica.share(position) }));
-                }
-                Work::RemotePreload { position, seed } => {
-                    let loaded = Recovered::preload(replica, position, seed);
-                    done.push(DiskDone(Done::RemotePreload(loaded.map(|it| (position, it)))));
-                }
-                Work::EndSharing => replica.end_sharing(),
-                Work::Read => replica.read_files(),
+                Work::Advance(advance) => done.push(DiskDone(Done::Advanced(advance.run()))),
+                Work::Read { .. } => replica.read_files(),
                 Work::Forget => {}
                 Work::LetGo(revision) => {
                     replica.let_go();

@@ -36,7 +36,7 @@ pub(crate) struct Recovered {
     pub is_only_in_memory: bool,
 }
 
-type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), String>;
+pub(super) type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), String>;
 
 impl Recovered {
     /// What the payloads amount to that `read` gives to its argument.
@@ -86,27 +86,20 @@ impl Recovered {
         Some(empty)
     }
 
-    /// Loads a committed position from files that another replica may be writing to.
-    pub(super) fn preload(
-        replica: &mut Replica,
-        position: Position,
-        seed: u64,
-    ) -> Option<Box<Self>> {
-        let read = |apply: Apply| replica.preload(position, apply).map(|()| Footprint::default());
-        Recovered::build(seed, read).ok()
+    /// For a store that has been built already.
+    pub(super) fn apply(&mut self, payload: &[u8]) -> Result<(), String> {
+        let applied = apply(payload, &mut self.receipts, |it| self.store.apply(it));
+        while self.store.take_garbage().is_some() {}
+        applied
     }
 
-    /// Adds the payloads that `read` gives to what was preloaded, unless it fails, as it does if the
-    /// log since then has been pruned.
-    pub(super) fn finish(
-        mut self: Box<Self>,
-        read: impl FnOnce(Apply) -> Result<Footprint, LoadError>,
-    ) -> Option<Box<Self>> {
-        let Recovered { store, receipts, footprint, .. } = &mut *self;
-        let mut apply = |payload: &[u8]| apply(payload, receipts, |it| store.apply(it));
-        *footprint = read(&mut apply).ok()?;
-        reached("worker: finishes a load that it has preloaded");
-        Some(self)
+    /// Estimates what another load would cost. The files hold this `share` of what has been applied.
+    pub(super) fn note_files(&mut self, footprint: Footprint, share: f64) {
+        let Footprint { snapshot_bytes, log_bytes, .. } = footprint;
+        let log_share = log_bytes as f64 / (snapshot_bytes + log_bytes).max(1) as f64;
+        let omitted_bytes = (self.store.omitted_bytes() as f64 * share) as u64;
+        self.footprint = Footprint { omitted_bytes, ..footprint };
+        self.log_effects = (self.store.loaded_effects(log_share) as f64 * share) as u64;
     }
 }
 
@@ -120,26 +113,28 @@ fn apply<E: ToString>(
     receipts.apply(entries).map_err(|error| error.to_string())
 }
 
-/// Loads `position` from the start, unless a preload has been `finished`.
+/// Loads `position` from the start, unless a follower has `finished` doing so.
 pub(super) fn load(
     replica: &mut Replica,
     finished: Option<Box<Recovered>>,
     position: Position,
     seed: u64,
     recent_bytes: u64,
-) -> Result<Box<Recovered>, String> {
+) -> Result<Box<Recovered>, LoadError> {
     let mut recovered = finished.map_or_else(|| recover(replica, position, seed), Ok)?;
-    recovered.footprint.omitted_bytes = recovered.store.omitted_bytes();
-    let Footprint { snapshot_bytes, log_bytes, .. } = recovered.footprint;
-    let log_share = log_bytes as f64 / (snapshot_bytes + log_bytes).max(1) as f64;
-    recovered.log_effects = recovered.log_effects.max(recovered.store.loaded_effects(log_share));
     recovered.recent = replica.recent(position, recent_bytes);
     Ok(recovered)
 }
 
-fn recover(replica: &mut Replica, position: Position, seed: u64) -> Result<Box<Recovered>, String> {
-    Recovered::in_one_pass(replica, position, seed)
+fn recover(
+    replica: &mut Replica,
+    position: Position,
+    seed: u64,
+) -> Result<Box<Recovered>, LoadError> {
+    let mut recovered = Recovered::in_one_pass(replica, position, seed)
         .ok_or(())
         .or_else(|()| Recovered::build(seed, |apply| replica.load(position, apply)))
-        .or_else(|error| Recovered::afresh(position, seed).ok_or_else(|| error.to_string()))
+        .or_else(|error| Recovered::afresh(position, seed).ok_or(error))?;
+    recovered.note_files(recovered.footprint, 1.0);
+    Ok(recovered)
 }

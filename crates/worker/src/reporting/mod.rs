@@ -13,7 +13,7 @@ use tidemark_dpr::{Now, Time, Version, WorldLine};
 use tidemark_membership::{LARGE_CLUSTER_WORKERS, Progress};
 use tidemark_proto::{
     Lost, LostCounts, NodeToCoordinator, ProgressReport, SavedReports, ShardReport, ShardState,
-    View,
+    View, WorkerMemory,
 };
 
 use self::demand::{Demand, Load};
@@ -196,10 +196,9 @@ impl Reporter {
     ) {
         let units = cx.shards.iter_mut().map(|it| it.load_meter.review(now, it.is_serving()));
         let worker_turns = self.turns.review(now, units.sum());
-        let kept = ownership.loads.in_memory().map(|(shard, position, _)| (shard, Some(position)));
-        let preloaded =
-            ownership.preloads.outcomes().into_iter().chain(ownership.remote_preloads.outcomes());
-        message.preloaded = Some(preloaded.chain(kept).collect());
+        let kept = ownership.loads.in_memory().map(|(shard, position, _)| (shard, position));
+        message.kept = Some(kept.collect());
+        message.followed = Some(ownership.followers.report(cx));
         let wants_mirrors = cx.config.tuning.mirrors && full_copies > 1;
         message.states.extend(cx.shards.iter().map(|shard| ShardState {
             load: shard.load_meter.load(&self.turns),
@@ -219,7 +218,10 @@ impl Reporter {
             Some(now - cx.disk.failing_since.unwrap_or(now).max(excused_until));
         let (used_bytes, limit_bytes) = (Usage::of(cx).bytes, cx.config.tuning.max_memory_bytes);
         let has_lacked = std::mem::take(has_lacked_memory);
-        message.memory = Some(self.fullness.review(now, used_bytes, limit_bytes, has_lacked));
+        message.memory = Some(WorkerMemory {
+            followed_bytes: ownership.followers.bytes() as u64,
+            ..self.fullness.review(now, used_bytes, limit_bytes, has_lacked)
+        });
         message.unreached_hosts = Some(unreached.all());
         let unpersisted_bytes = cx.shards.iter().map(|shard| shard.unpersisted_bytes()).sum();
         let longest = message.states.iter().map(|state| state.stalled_for).max();

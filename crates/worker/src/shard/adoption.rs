@@ -38,7 +38,7 @@ impl Adoption {
     }
 
     /// Whether a shard that is all committed should wait for the disk from which it will be loaded.
-    pub fn awaits_own_disk(&self, shard: &Shard, node: NodeId, now: Time) -> bool {
+    pub fn awaits_disk(&self, shard: &Shard, node: NodeId, now: Time) -> bool {
         shard.writer.copies().any(|copy| copy.node == node && !is_out(&copy))
             && !shard.writer.holds(node, shard.writer.committed())
             && now - shard.reported.1.max(shard.writer.copy_worked_at(node)) <= TIMEOUT

@@ -2,7 +2,7 @@
 //!
 //! Traffic is uneven, and a cluster is as fast as its busiest thread. So a busy worker's cooler
 //! shards *migrate* to quieter workers of the same node, and leave the hot one a core to itself.
-//! The *migration target* first preloads the load, while the owner serves. Then the owner leaves as it would
+//! The *migration target* first follows the shard's files, while the owner serves. Then the owner leaves as it would
 //! for another node, and lets go of the files, and the migration target has only the last moments to replay.
 //!
 //! A migration pauses its shard, so only a worker whose [turns](Turns) are long is relieved. Its node's
@@ -20,7 +20,9 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_proto::{Load, MigrationTarget, Phase, Revision, ShardState, Turns, WorkerId};
+use tidemark_proto::{
+    Following, Load, MigrationTarget, Phase, Revision, ShardState, Turns, WorkerId,
+};
 
 use super::moves::Moves;
 use crate::leader::context::Context;
@@ -33,10 +35,10 @@ const MIN_RELIEF: f64 = 0.05;
 /// With fewer units a second, about 100,000 requests, long turns come from long commands or a starved
 /// machine. Loads do not show which shard is to blame for those.
 const MIN_QUEUED_UNITS: u64 = 400_000;
-/// Each preload takes a core.
-const MAX_PRELOADS: usize = 4;
-/// How long a preload may make no progress.
-pub(super) const PRELOAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// Each migration's first read takes a core.
+const MAX_MIGRATIONS: usize = 4;
+/// How long a follower may make no progress.
+pub(super) const FOLLOW_TIMEOUT: Duration = Duration::from_secs(60);
 /// A migration makes one shard wait for a commit or two. So however the traffic drifts, a node makes
 /// only one in this long, beyond a burst.
 const MIGRATE_EVERY: Duration = Duration::from_secs(3);
@@ -59,7 +61,8 @@ pub struct Balance {
     backing_up_until: Time,
     /// When each node will have its whole burst again.
     rested_at: BTreeMap<NodeId, Time>,
-    preloading_since: BTreeMap<ShardId, Time>,
+    /// When each migration began, and how much log its target was last sent to catch up on.
+    under_way: BTreeMap<ShardId, (Time, u64)>,
     /// The last load heard of, which outlasts a change of owner.
     loads: BTreeMap<ShardId, Load>,
     /// Each shard's latest local migration, if nothing was wrong with it then.
@@ -102,7 +105,7 @@ impl Balance {
         }
     }
 
-    /// Asks the owner to leave once the migration target has preloaded, or gives the migration up.
+    /// Asks the owner to leave once the migration target has caught up, or gives the migration up.
     fn review_migration(
         &mut self,
         cx: &mut Context,
@@ -116,21 +119,31 @@ impl Balance {
         let (Some(migration_target), Phase::Serving, node) =
             (placement.migration_target, placement.phase, placement.owner)
         else {
-            self.preloading_since.remove(&shard);
+            self.under_way.remove(&shard);
             return;
         };
         let worker = WorkerId { node, index: migration_target.index };
-        let since = *self.preloading_since.entry(shard).or_insert(now);
-        let outcome = cx.preloads.outcome(worker, shard);
-        if outcome == Some(None)
+        let (since, last_lag_bytes) = *self.under_way.entry(shard).or_insert((now, u64::MAX));
+        let following = cx.following(worker, shard);
+        if following == Some(Following::GivenUp)
             || is_backing_up
-            || now - since.max(cx.roster.worked_at(worker)) > PRELOAD_TIMEOUT
+            || now - since.max(cx.roster.worked_at(worker)) > FOLLOW_TIMEOUT
             || !cx.is_fit(now, worker)
             || moves.target_of(shard).is_some()
         {
             reached("coordinator: gives up a migration");
             cx.update(shard, |placement| placement.migration_target = None);
-        } else if outcome == Some(Some(migration_target.position)) {
+        } else if let Some(Following::Warm(at)) = following
+            && at.offset >= migration_target.position.offset
+            && let Some(position) = cx.whole_position(shard)
+        {
+            // Another round is worth it only while each halves what is left.
+            let lag_bytes = position.offset.saturating_sub(at.offset);
+            if Following::is_far(at, position) && lag_bytes <= last_lag_bytes / 2 {
+                self.under_way.insert(shard, (since, lag_bytes));
+                let target = MigrationTarget { position, ..migration_target };
+                return cx.update(shard, |placement| placement.migration_target = Some(target));
+            }
             self.sound_migrations.remove(&shard);
             if let (Some(state), true) = (&cx.heard[shard.index()].state, is_sound(cx, shard)) {
                 let (revision, state) = (cx.next_revision, state.clone());
@@ -152,14 +165,14 @@ impl Balance {
         let Some(mut burdens) = self.burdens(cx, moves, now, node, shards) else { return };
         let under_way =
             shards.iter().filter(|&&shard| cx.placement(shard).migration_target.is_some());
-        for _ in under_way.count()..MAX_PRELOADS {
+        for _ in under_way.count()..MAX_MIGRATIONS {
             let rested_at = self.rested_at.entry(node).or_default();
             if *rested_at - now > MIGRATE_EVERY * MIGRATION_BURST {
                 return;
             }
             let Some((shard, index)) = take_best_migration(&mut burdens, threshold) else { return };
             *rested_at = now.max(*rested_at) + MIGRATE_EVERY;
-            let position = cx.finder.positions()[shard.index()];
+            let Some(position) = cx.whole_position(shard) else { return };
             cx.update(shard, |placement| {
                 placement.migration_target = Some(MigrationTarget { index, position })
             });

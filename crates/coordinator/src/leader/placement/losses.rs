@@ -39,7 +39,7 @@ impl LoadFailures {
                 && cx.disks.may_serve(*node)
                 && failures.get(node).copied() == layout.member(worker).map(|it| (it, position))
         };
-        let is_in_memory = cx.preloads.holding(shard, position).next().is_some();
+        let is_in_memory = cx.kept.holding(shard, position).next().is_some();
         (placement.copies.iter().all(has_failed) && !is_in_memory)
             || planted("give up a shard that one copy lacks")
     }

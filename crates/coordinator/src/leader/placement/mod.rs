@@ -8,12 +8,14 @@
 //! `balance`. `copies` places their logs, away from the disks that `ailing` has condemned,
 //! and `spread` keeps them in different zones and evenly shared.
 //! `room` relieves workers that are nearly full, and `stand_ins` shards whose disks have stalled.
+//! `followers` keeps shards in memory on a second machine.
 //! `reach` finds the nodes that gateways cannot reach, and `problems` says what is wrong with a shard.
 
 mod ailing;
 mod balance;
 mod census;
 mod copies;
+mod followers;
 mod losses;
 mod moves;
 pub(super) mod problems;
@@ -27,12 +29,16 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Epoch, NodeId, Position, ShardId, Time};
-use tidemark_proto::{Change, Copies, Links, MigrationTarget, Phase, Placement, Stage, WorkerId};
+use tidemark_proto::{
+    Change, Copies, CopyState, Links, MigrationTarget, Phase, Placement, Stage, WorkerId,
+};
 
 use self::ailing::Ailments;
 pub(super) use self::balance::Balance;
 use self::census::{Census, REBUILD_AFTER};
 use self::copies::CopyPlacer;
+use self::followers::Followers;
+pub(super) use self::followers::warm_node;
 use self::losses::LoadFailures;
 use self::moves::Moves;
 use self::problems::Problems;
@@ -69,11 +75,24 @@ struct Attempt {
 
 impl Attempt {
     /// The node that is likeliest to load the shard, and then to keep it.
-    fn best_of(&self, nodes: impl Iterator<Item = NodeId>, census: &Census) -> Option<NodeId> {
+    fn best_of(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+        warm: Option<NodeId>,
+        census: &Census,
+    ) -> Option<NodeId> {
         nodes.min_by_key(|node| {
             let tally = census.get(*node);
             let is_behind = !self.holders.contains(node);
-            (self.tried.contains(node), tally.is_going, is_behind, tally.is_sick, tally.owned)
+            let is_cold = Some(*node) != warm;
+            (
+                self.tried.contains(node),
+                tally.is_going,
+                is_cold,
+                is_behind,
+                tally.is_sick,
+                tally.owned,
+            )
         })
     }
 }
@@ -87,6 +106,7 @@ pub(super) struct Placer {
     pub moves: Moves,
     pub balance: Balance,
     copies: CopyPlacer,
+    followers: Followers,
     spread: Spread,
     stand_ins: StandIns,
     room: Room,
@@ -99,8 +119,10 @@ impl Placer {
 
     /// `stops_allow` is whether the witnesses and a leader stay, without which no shard enters service.
     pub fn review(&mut self, cx: &mut Context, now: Time, stops_allow: bool, links: &mut Links) {
-        self.review_shards(cx, now, stops_allow);
-        self.moves.ask_for_remote_preloads(cx, links);
+        self.ailments.review(cx, now);
+        let mut census = Census::take(cx, &self.ailments, &self.complaints, &self.moves, now);
+        self.review_shards(cx, now, stops_allow, &mut census);
+        self.followers.review(cx, &self.moves, &census, now, links);
         let Placer { failures, ailments, complaints, moves, balance, .. } = self;
         let is_sound = |cx: &Context, shard| {
             Problems { cx, failures, ailments, complaints, moves, stops_allow }
@@ -115,12 +137,16 @@ impl Placer {
         Problems { cx, failures, ailments, complaints, moves, stops_allow }
     }
 
-    fn review_shards(&mut self, cx: &mut Context, now: Time, stops_allow: bool) {
-        self.ailments.review(cx, now);
-        let mut census = Census::take(cx, &self.ailments, &self.complaints, &self.moves, now);
-        dismiss_drained(cx, now, &census);
-        self.moves.plan(cx, &self.complaints, &mut self.room, now, &mut census);
-        self.room.relieve(cx, &mut self.moves, now, &mut census);
+    fn review_shards(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        stops_allow: bool,
+        census: &mut Census,
+    ) {
+        dismiss_drained(cx, now, census);
+        self.moves.plan(cx, &self.complaints, &mut self.room, now, census);
+        self.room.relieve(cx, &mut self.moves, now, census);
         let may_be_a_copy = may_be_a_copy(cx);
         for shard in ShardId::all(cx.view.settings.shards) {
             if cx.allowance.is_spent() {
@@ -129,23 +155,24 @@ impl Placer {
             let phase = cx.placement(shard).phase;
             self.failures.review(cx, shard);
             match phase {
-                _ if self.pass_fence(cx, now, shard, &census) => {}
+                _ if self.pass_fence(cx, now, shard, census) => {}
                 Phase::Loading(position) if self.shift_back(cx, now, shard, position) => {}
                 Phase::Loading(_) => {
-                    self.review_loading(cx, now, shard, may_be_a_copy, stops_allow, &mut census)
+                    self.review_loading(cx, now, shard, may_be_a_copy, stops_allow, census)
                 }
                 Phase::Serving | Phase::Leaving { .. } => {
-                    self.moves.review(cx, &self.ailments, now, shard, &mut census)
+                    self.moves.review(cx, &self.ailments, now, shard, census)
                 }
             }
-            self.copies.review(cx, &self.ailments, &self.moves, now, shard, &mut census);
+            self.copies.review(cx, &self.ailments, &self.moves, now, shard, census);
         }
-        self.stand_ins.review(cx, now, &mut census);
-        self.spread.review(cx, &self.ailments, &self.moves, now, &mut census);
+        self.stand_ins.review(cx, now, census);
+        self.spread.review(cx, &self.ailments, &self.moves, now, census);
     }
 
     /// Takes a shard out of service, if it is in, and gives it to `owner` under a new epoch.
     pub fn assign(&mut self, cx: &mut Context, now: Time, shard: ShardId, owner: NodeId) {
+        tracing::debug!(%shard, node = %owner, "out of service, and to be loaded");
         cx.finder.set_in_service(shard, false);
         // Whatever waited for it can now commit, and no other report may come to prompt a search.
         cx.unsearched_since.get_or_insert(now);
@@ -232,22 +259,26 @@ impl Placer {
                 if let Some(attempt) = self.attempts.get_mut(&shard) {
                     attempt.restarts += 1;
                 }
+                let warm = warm_node(cx, now, shard);
                 match has_tails && is_in_service(cx.placement(shard)) {
-                    true => self.await_adoption(cx, shard),
-                    false => self.assign(cx, now, shard, join.worker.node),
+                    true => self.await_adoption(cx, shard, warm),
+                    false => self.assign(cx, now, shard, warm.unwrap_or(join.worker.node)),
                 }
             }
         }
     }
 
-    /// The shard stays in service until its adopter releases it, and is then loaded where it is.
-    fn await_adoption(&mut self, cx: &mut Context, shard: ShardId) {
+    /// The shard stays in service until its adopter releases it, and is then loaded where it is `warm`, or
+    /// else where it is.
+    fn await_adoption(&mut self, cx: &mut Context, shard: ShardId, warm: Option<NodeId>) {
         reached("coordinator: admits a worker with its predecessor's tail");
+        tracing::debug!(%shard, "adopted");
         cx.heard[shard.index()].state = None;
         self.moves.forget(shard);
         let &Placement { phase, migration_target, .. } = cx.placement(shard);
-        if phase != Phase::Serving || migration_target.is_some() {
-            cx.update(shard, |it| (it.phase, it.migration_target) = (Phase::Serving, None));
+        let wanted = warm.map_or(Phase::Serving, |to| Phase::Leaving { to });
+        if phase != wanted || migration_target.is_some() {
+            cx.update(shard, |it| (it.phase, it.migration_target) = (wanted, None));
         }
     }
 
@@ -264,7 +295,13 @@ impl Placer {
                 tracing::info!(%shard, node = %owner, worker = migration_target.index, "migrating to a quieter worker");
                 shift(cx, shard, migration_target);
             }
-            self.assign(cx, now, shard, if let Phase::Leaving { to } = phase { to } else { owner });
+            let next = if let Phase::Leaving { to } = phase { to } else { owner };
+            self.assign(
+                cx,
+                now,
+                shard,
+                instead_of_short_copy(cx, now, shard, next).unwrap_or(next),
+            );
         }
     }
 
@@ -286,7 +323,7 @@ impl Placer {
                         && *it != layout.owner(shard)
                         && cx.roster.is_up(now, layout, *it)
                 };
-                let holder = cx.preloads.holding(shard, position).find(is_fit);
+                let holder = cx.kept.holding(shard, position).find(is_fit);
                 let Some(WorkerId { index, .. }) = holder else { return false };
                 cx.update(shard, |placement| {
                     placement.migration_target = Some(MigrationTarget { index, position })
@@ -337,6 +374,7 @@ impl Placer {
             }
             self.attempts.remove(&shard);
             reached("coordinator: a shard enters service");
+            tracing::debug!(%shard, "in service");
             cx.finder.set_in_service(shard, true);
             return cx.update(shard, |it| (it.phase, it.migration_target) = (Phase::Serving, None));
         }
@@ -362,7 +400,9 @@ impl Placer {
                 && roster.has_sat_out(now, other, 1)
         };
         let candidates = placement.copies.iter().copied().filter(is_candidate);
-        let Some(next) = attempt.best_of(candidates, census) else { return };
+        let Some(next) = attempt.best_of(candidates, warm_node(cx, now, shard), census) else {
+            return;
+        };
         if attempt.tried.contains(&next) {
             if now - attempt.since < ROUND_PAUSE {
                 return;
@@ -376,6 +416,17 @@ impl Placer {
         census.transfer(placement.owner, next);
         self.assign(cx, now, shard, next);
     }
+}
+
+/// Another copy to load a shard from, if its adopter has found the one on `node` short. That one lagged
+/// when the worker died, and a tail has only the blocks that were not committed.
+fn instead_of_short_copy(cx: &Context, now: Time, shard: ShardId, node: NodeId) -> Option<NodeId> {
+    // Only an adopter names no holders beside copies that are current.
+    let state = cx.heard[shard.index()].state.as_ref().filter(|it| it.holders.is_empty())?;
+    state.copies.iter().find(|it| it.node == node && it.state == CopyState::Refilling)?;
+    let current = state.copies.iter().filter(|it| it.state == CopyState::Current).map(|it| it.node);
+    let mut fit = current.filter(|&it| cx.is_fit(now, cx.view.layout.worker_on(it, shard)));
+    fit.next().filter(|_| !planted("load from an adopter's short copy"))
 }
 
 /// An epoch that a copy has had, and this record has not reached. That disk is from a history that was

@@ -1,21 +1,20 @@
 //! Moving a shard that serves to another node, with no rollback: to empty a node that drains, to
 //! even the nodes out, to [make room](super::room), or to get away from a bad disk or a sick machine.
 //!
-//! The new owner is first made a copy, and *preloads* a committed position from that while the old
-//! one still serves. The old one then stops, waits until all that it ran is committed and held by
-//! the new one, and releases the shard. The new one has pruned nothing meanwhile, so it replays
-//! only the rest. A preload is not waited for once half the shard's size has been written since it
-//! began.
+//! The new owner is first made a copy, and *follows* that in memory while the old one still serves.
+//! The old one then stops, waits until all that it ran is committed and held by the new one, and
+//! releases the shard. The new one replays only the last few versions. A follower's first read is not
+//! waited for once half the shard's size has been written since it began.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_proto::{CoordinatorToNode, Links, Phase};
+use tidemark_proto::{Following, Phase, Stage};
 
 use super::ailing::Ailments;
-use super::balance::PRELOAD_TIMEOUT;
+use super::balance::FOLLOW_TIMEOUT;
 use super::census::Census;
 use super::reach::Complaints;
 use super::room::Room;
@@ -29,9 +28,9 @@ const MAX_MOVES_TO_A_NODE: usize = 4;
 pub struct Moves {
     /// Where each shard is going.
     pub(super) planned: BTreeMap<ShardId, NodeId>,
-    /// When the next owner of each of those was first asked to preload it, and the offset in its log
+    /// When the next owner of each of those was first asked to follow it, and the offset in its log
     /// past which that is not waited for.
-    remote_preloads: BTreeMap<ShardId, (Time, u64)>,
+    followed_since: BTreeMap<ShardId, (Time, u64)>,
     leaving_since: BTreeMap<ShardId, Time>,
 }
 
@@ -42,6 +41,7 @@ impl Moves {
 
     pub(super) fn forget(&mut self, shard: ShardId) {
         self.planned.remove(&shard);
+        self.followed_since.remove(&shard);
         self.leaving_since.remove(&shard);
     }
 
@@ -66,6 +66,14 @@ impl Moves {
             layout.nodes.keys().filter(|&&it| may_avoid && complaints.is_avoided(it)).collect();
         // A move pauses its shard, and the shares would change again if that node came back.
         let may_even_out = layout.nodes.keys().all(|&node| !census.get(node).is_awaited);
+        // A shard that has just failed over is the one to send back, once it serves.
+        let is_loading = |shard: &ShardId| {
+            let stage = cx.heard[shard.index()].state.as_ref().map(|state| &state.stage);
+            matches!(cx.placement(*shard).phase, Phase::Loading(_))
+                && !matches!(stage, Some(Stage::Unloadable(_)))
+        };
+        let loading = ShardId::all(layout.shards.len()).filter(is_loading);
+        let loading: BTreeSet<_> = loading.map(|shard| cx.placement(shard).owner).collect();
         loop {
             let is_open = |node: &NodeId| !avoided.contains(&node) && !room.crowded.contains(node);
             let takers = || census.trusted_takers().filter(|(node, _)| is_open(node));
@@ -81,6 +89,7 @@ impl Moves {
                 (may_even_out
                     && tally.is_willing
                     && !tally.is_sick
+                    && !loading.contains(&node)
                     && tally.owned > emptiest.owned + 1)
                     || (tally.owned > 0 && (must_empty(node) || avoided.contains(&&node)))
             };
@@ -123,7 +132,7 @@ impl Moves {
         }
     }
 
-    /// A move: make the next owner a copy, wait for it to catch up and to preload, and ask the owner to leave.
+    /// A move: make the next owner a copy, wait for it to catch up and to be warm, and ask the owner to leave.
     pub(super) fn review(
         &mut self,
         cx: &mut Context,
@@ -152,41 +161,31 @@ impl Moves {
             || target.may_have_wrong_disk
             || (target.is_sick && !ailments.is_condemned(shard, placement.owner))
         {
-            self.planned.remove(&shard);
+            self.forget(shard);
         } else if !placement.copies.contains(&to) {
             cx.update(shard, |placement| placement.copies.push(to));
         } else if let Some(state) =
             cx.vouched_state(shard, to).filter(|it| it.holders.contains(&to))
         {
             let worker = cx.view.layout.worker_on(to, shard);
-            // If writes outrun the preload, waiting for it only leaves more to replay afterwards.
+            // If writes outrun the follower, waiting for it only leaves more to replay afterwards.
             let offset = cx.finder.positions()[shard.index()].offset;
             let begun = (now, offset + state.memory_bytes / 2);
-            let (since, outrun_at) = *self.remote_preloads.entry(shard).or_insert(begun);
-            if cx.preloads.outcome(worker, shard).is_some()
+            let (since, outrun_at) = *self.followed_since.entry(shard).or_insert(begun);
+            if matches!(cx.following(worker, shard), Some(Following::Warm(_) | Following::GivenUp))
                 || offset > outrun_at
                 || cx.sickness.must_hurry(now, placement.owner)
-                || now - since.max(cx.roster.worked_at(worker)) > PRELOAD_TIMEOUT
-                || planted("move with no preload")
+                || now - since.max(cx.roster.worked_at(worker)) > FOLLOW_TIMEOUT
+                || planted("move with no follower")
             {
                 cx.update(shard, |placement| placement.phase = Phase::Leaving { to });
             }
         }
     }
 
-    /// A worker keeps what it has preloaded for as long as it is asked to.
-    pub(super) fn ask_for_remote_preloads(&mut self, cx: &Context, links: &mut Links) {
-        let layout = &cx.view.layout;
-        self.remote_preloads.retain(|shard, _| self.planned.contains_key(shard));
-        for &shard in self.remote_preloads.keys() {
-            let worker = layout.worker_on(self.planned[&shard], shard);
-            if let Some(link) = cx.roster.admitted(layout, worker).and_then(|it| it.link) {
-                links.send(
-                    link,
-                    &CoordinatorToNode::RemotePreload(shard, cx.finder.positions()[shard.index()]),
-                );
-            }
-        }
+    /// The shards that their next owners are to follow.
+    pub(super) fn followed(&self) -> impl Iterator<Item = (ShardId, NodeId)> {
+        self.followed_since.keys().filter_map(|&shard| Some((shard, self.target_of(shard)?)))
     }
 
     /// An owner's own copy cannot be removed. So once a condemned one has its replacement, the

@@ -93,7 +93,7 @@ impl Room {
         reached("coordinator: moves a shard to a worker with more memory");
         tracing::info!(%shard, "{from} is nearly full; moving a shard to {to}");
         if to.node == from.node {
-            let position = cx.finder.positions()[shard.index()];
+            let Some(position) = cx.whole_position(shard) else { return };
             let target = MigrationTarget { index: to.index, position };
             cx.update(shard, |placement| placement.migration_target = Some(target));
         } else {

@@ -1,6 +1,6 @@
 //! Shards leave a worker that is nearly full for workers that have room, and then stay there.
 
-use tidemark_proto::{CopyState, CopyStatus, WorkerMemory};
+use tidemark_proto::{CopyState, CopyStatus, Followed, Following, WorkerMemory};
 
 use super::*;
 
@@ -67,8 +67,11 @@ impl Cluster {
             worldline: frontier.worldline,
             revision: *revision,
             states,
-            preloaded: Some(shards().map(|it| (it, Some(Position::default()))).collect()),
-            memory: Some(WorkerMemory { used_bytes, limit_bytes, is_full }),
+            followed: Some(Followed {
+                shards: shards().map(|it| (it, Following::Warm(Position::default()))).collect(),
+                ..Followed::default()
+            }),
+            memory: Some(WorkerMemory { used_bytes, limit_bytes, is_full, followed_bytes: 0 }),
             ..ProgressReport::default()
         }
     }

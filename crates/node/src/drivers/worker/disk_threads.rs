@@ -8,7 +8,7 @@
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread::{self, ThreadId};
+use std::thread::{self, JoinHandle, ThreadId};
 use std::time::{Duration, Instant};
 use std::{io, process};
 
@@ -20,6 +20,8 @@ const IDLE_FOR: Duration = Duration::from_secs(10);
 /// A busy thread ends too, after this long. The allocator keeps a page for each size of block that
 /// a thread has ever asked for, and those come to megabytes.
 const LIFETIME: Duration = Duration::from_secs(15);
+/// A thread this much nicer gets a tenth of a core that it has to share.
+const NICENESS_OF_WAITING_WORK: i32 = 10;
 
 /// What the event loop is doing, so that it is woken only if it sleeps, and then only once.
 const AWAKE: u8 = 0;
@@ -114,11 +116,8 @@ impl Shared {
         if let Some((_, thread)) = idle {
             return thread.send(()).unwrap_or_else(|_| unreachable!("a claimed thread waits"));
         }
-        let (shared, builder) = (self.clone(), thread::Builder::new().name("disk".to_owned()));
-        if let Err(error) = builder.spawn(move || shared.serve()) {
-            tracing::error!("cannot start a disk thread: {error}; raise the limit on threads");
-            process::exit(1);
-        }
+        let shared = self.clone();
+        start("disk", move || shared.serve());
     }
 
     fn serve(self: Arc<Self>) {
@@ -143,7 +142,7 @@ impl Shared {
             match disk_job {
                 Some(disk_job) => {
                     let began = Instant::now();
-                    finished = Some((disk_job.run(), began.elapsed()));
+                    finished = Some((run(disk_job), began.elapsed()));
                 }
                 None if stays && self.await_call(me, &calls) => {}
                 None => return,
@@ -166,4 +165,27 @@ impl Pool {
     fn take_job(&mut self) -> Option<DiskJob> {
         self.next.take().or_else(|| self.disks.poll_disk_job())
     }
+}
+
+/// A job that can wait gets a thread of its own, since a priority that is given up cannot be had back.
+fn run(disk_job: DiskJob) -> Finished {
+    if !disk_job.can_wait() {
+        return disk_job.run();
+    }
+    let nicely = move || {
+        // If this is refused, it only takes its usual share.
+        let _ = rustix::process::nice(NICENESS_OF_WAITING_WORK);
+        disk_job.run()
+    };
+    start("disk-nice", nicely).join().expect("a panic ends the process")
+}
+
+fn start<T: Send + 'static>(
+    name: &str,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    thread::Builder::new().name(name.to_owned()).spawn(work).unwrap_or_else(|error| {
+        tracing::error!("cannot start a disk thread: {error}; raise the limit on threads");
+        process::exit(1)
+    })
 }

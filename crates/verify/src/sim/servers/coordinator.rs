@@ -50,6 +50,7 @@ impl CoordinatorProcess {
             is_store_shared: env.shape.coordinators > 1,
             fall_back_after: env.shape.may_fall_back.then(|| env.shape.fall_back_after()),
             balance_above: env.shape.balance_above,
+            follow_above_bytes: env.shape.has_followers.then_some(0),
             max_memory_bytes: env.shape.room_for_moves,
             evict_stalled_after: env.shape.evict_stalled_after,
             min_checkpoint: env.shape.min_checkpoint,

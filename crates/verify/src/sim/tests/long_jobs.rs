@@ -394,7 +394,7 @@ fn a_drain_waits_for_a_long_refill_and_a_long_load() {
 
 #[test]
 fn a_shard_that_moves_serves_while_its_next_owner_loads_it() {
-    guards_against("move with no preload", |seed| {
+    guards_against("move with no follower", |seed| {
         let (nodes, copies) = [(2, 1), (4, 2), (2, 1)][seed as usize];
         let world = &mut cluster_with(seed, nodes, copies, 1, |shape| {
             one_large_shard(shape);

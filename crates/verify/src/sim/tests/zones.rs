@@ -281,8 +281,8 @@ fn a_zone_that_is_lost_while_a_shard_moves_inside_it_takes_no_commit_with_it() {
     guards_against("commit in one zone", |seed| {
         let world = &mut in_zones(2 * seed, 6, THREE_ZONES);
         // A read of under 1 KiB takes no time, so the shards must first outgrow that.
-        play(world, 2000);
-        // The preload takes long, so the copy on node 0 stays a fourth.
+        play(world, 4000);
+        // The follower's first read takes long, so the copy on node 0 stays a fourth.
         world.env.machines[0].read_time_per_kib = Duration::from_secs(10);
         world.env.draining = Some(NodeId(3));
         let twinned = |world: &World| {

@@ -8,7 +8,7 @@
 
 mod queue;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,10 +20,10 @@ use tidemark_log::{
 };
 
 use self::queue::ShardQueue;
-use super::{DiskDone, DiskTask, ShardDisk, Work, run_staged};
+use super::{Advance, DiskDone, DiskTask, Done, ShardDisk, Work, run_staged};
 use crate::WorkerConfig;
 
-/// Disk jobs out at once in each [`Lane`]. With the shared log's, a tidying and a few preloads, this bounds the threads.
+/// Disk jobs out at once in each [`Lane`]. With the shared log's, a tidying and followers' steps, this bounds the threads.
 const MAX_DISK_JOBS: usize = 32;
 /// No more writes start while a node's workers have this much under way. More would gain no speed,
 /// and each sync of the coordinator's store and of a witness's mark would queue behind it all.
@@ -52,8 +52,8 @@ pub struct Disks {
     /// The sum of the shards' `writing_bytes`.
     writing_bytes: usize,
     node_limit_bytes: usize,
-    /// Each has a replica of its own, which only reads, so that no job waits for it.
-    remote_preloads: VecDeque<(Box<ShardDisk>, DiskTask)>,
+    /// Followers' steps.
+    advances: Vec<(ShardId, Advance)>,
     tidy: Option<Tidy>,
     is_tidying: bool,
     is_shared_log_damaged: bool,
@@ -101,7 +101,7 @@ enum Kind {
         tidy: Tidy,
         node_workers: u16,
     },
-    RemotePreload(Box<ShardDisk>, DiskTask),
+    Advances(Vec<(ShardId, Advance)>),
 }
 
 pub struct Finished(Outcome);
@@ -110,13 +110,24 @@ enum Outcome {
     Shard { lane: Lane, returned: Returned },
     SharedLog { shared_log: Box<SharedLog>, disks: Vec<Returned> },
     Tidy { is_whole: bool },
-    RemotePreload(ShardId, Vec<DiskDone>),
+    Advances(Vec<(ShardId, DiskDone)>),
 }
 
 /// A shard's disk state, which a disk job gives back with its results.
 type Returned = (ShardId, Box<ShardDisk>, Vec<DiskDone>);
 
 impl DiskJob {
+    /// Whether it may take seconds of a core, and should leave that to any other work.
+    pub fn can_wait(&self) -> bool {
+        match &self.0 {
+            Kind::Advances(advances) => advances.iter().all(|(_, it)| it.can_wait),
+            Kind::Shard { tasks, .. } => {
+                tasks.iter().any(|it| matches!(it.work, Work::Read { can_wait: true }))
+            }
+            _ => false,
+        }
+    }
+
     pub fn run(self) -> Finished {
         Finished(match self.0 {
             Kind::Shard { lane, shard, mut disk, tasks, must_file } => {
@@ -139,8 +150,9 @@ impl DiskJob {
                 shared_log.try_write();
                 Outcome::SharedLog { shared_log, disks: Vec::new() }
             }
-            Kind::RemotePreload(mut disk, task) => {
-                Outcome::RemotePreload(task.shard, disk.run(vec![task]))
+            Kind::Advances(advances) => {
+                let run = |(shard, it): (_, Advance)| (shard, DiskDone(Done::Advanced(it.run())));
+                Outcome::Advances(advances.into_iter().map(run).collect())
             }
             Kind::Tidy { tidying, tidy, node_workers } => {
                 if tidy.is_periodic {
@@ -172,7 +184,7 @@ impl Disks {
             waiting: Default::default(),
             arrivals: 0,
             out: [0; 3],
-            remote_preloads: VecDeque::new(),
+            advances: Vec::new(),
             writing_bytes: 0,
             node_limit_bytes: MAX_NODE_WRITING_BYTES,
             tidy: None,
@@ -216,8 +228,8 @@ impl Disks {
             let disk = ShardDisk::new(self.volume.shard(shard));
             Box::new(disk.sharing(shared_log_dir.clone(), self.meter.clone()))
         };
-        if let Work::RemotePreload { .. } = task.work {
-            return self.remote_preloads.push_back((new_disk(), task));
+        if let Work::Advance(advance) = task.work {
+            return self.advances.push((shard, advance));
         }
         let queue = self.shard_queues.entry(shard).or_insert_with(|| ShardQueue {
             disk: Some(new_disk()),
@@ -237,9 +249,7 @@ impl Disks {
         let task = self.poll_tidy().or_else(|| self.poll_shared_log());
         task.or_else(|| self.poll_lane(Lane::Write))
             .or_else(|| self.poll_lane(Lane::Read))
-            .or_else(|| {
-                self.remote_preloads.pop_front().map(|(disk, task)| Kind::RemotePreload(disk, task))
-            })
+            .or_else(|| self.poll_advances())
             .map(DiskJob)
     }
 
@@ -271,9 +281,7 @@ impl Disks {
                     self.file_oldest(1 + (2 * grown_bytes / self.limits().share_bytes) as usize);
                 }
             }
-            Outcome::RemotePreload(shard, done) => {
-                results.extend(done.into_iter().map(|it| (shard, it)))
-            }
+            Outcome::Advances(done) => results = done,
             Outcome::Tidy { is_whole } => {
                 self.is_tidying = false;
                 if !is_whole {
@@ -366,6 +374,15 @@ impl Disks {
         }
         let must_file = mem::take(&mut self.shard_queue(shard).must_file);
         Some(Kind::Shard { lane, shard, disk, tasks, must_file })
+    }
+
+    /// A step that reads files may take seconds, so it goes alone. The rest share one thread.
+    fn poll_advances(&mut self) -> Option<Kind> {
+        let batch = match self.advances.iter().position(|(_, it)| it.reads_files()) {
+            Some(index) => vec![self.advances.remove(index)],
+            None => mem::take(&mut self.advances),
+        };
+        (!batch.is_empty()).then_some(Kind::Advances(batch))
     }
 
     fn max_writing_bytes(&self) -> usize {

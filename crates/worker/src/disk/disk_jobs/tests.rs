@@ -234,7 +234,8 @@ fn a_block_does_not_wait_behind_other_shards_loads_because_its_open_was_repeated
     rig.disks.handle_task(job(open.clone()));
     let opening = rig.disks.poll_disk_job().unwrap();
     rig.disks.handle_task(job(open));
-    (1..=2 * MAX_DISK_JOBS as u16).for_each(|shard| rig.disks.handle_task(task(shard, Work::Read)));
+    (1..=2 * MAX_DISK_JOBS as u16)
+        .for_each(|shard| rig.disks.handle_task(task(shard, Work::Read { can_wait: false })));
     while rig.disks.poll_disk_job().is_some() {}
 
     finish(&mut rig.disks, &mut writer, opening);

@@ -31,7 +31,7 @@ impl Bench {
         let sent = std::mem::take(self.rig.worker.links().out(link));
         let jobs = Frames(&sent).filter_map(|frame| {
             let Ok(Frame::Message(message)) = frame else { return None };
-            let WorkerToWorker::Job(_, _, job) = message.decode()? else { return None };
+            let WorkerToWorker::Job(.., job) = message.decode()? else { return None };
             Some(job)
         });
         jobs.collect()
