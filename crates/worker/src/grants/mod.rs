@@ -33,6 +33,7 @@ const LEAST_SHARE_OF_BATCHES: f64 = 0.04;
 /// About what a request takes beyond its commands.
 const REQUEST_HEAD_BYTES: usize = 40;
 const MAX_GAP_MS: u64 = 32;
+const LOG_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 pub struct GrantLimits {
@@ -77,6 +78,7 @@ pub(super) struct Grants {
     /// Of the last few rounds, newest first.
     delays: [Duration; 5],
     gap: Duration,
+    log_at: Time,
     throttle: Throttle,
 }
 
@@ -94,12 +96,13 @@ impl Grants {
             base: FIRST_BASE,
             delays: Default::default(),
             gap: Duration::ZERO,
+            log_at: Time(0),
             throttle: Throttle::default(),
         }
     }
 
     pub fn is_throttling(&self) -> bool {
-        self.throttle.share().is_some()
+        self.throttle.is_confirmed()
     }
 
     /// Counts requests that have arrived together. Returns whether they are their link's first of the round.
@@ -170,13 +173,17 @@ impl Grants {
         self.delays.rotate_right(1);
         self.delays[0] = delay;
         self.gap = self.gap_among(links);
+        if !self.gap.is_zero() && now >= self.log_at {
+            self.log_at = now + LOG_EVERY;
+            tracing::info!(links, ?delay, gap = ?self.gap, "pacing its clients");
+        }
         let is_answered = echo.is_some() || self.unanswered_since.is_none();
         let log_wait = if self.is_throttling() { log_wait() } else { Duration::ZERO };
         let reading = Reading { delay, is_answered, log_wait, busiest_per_s, is_loaded };
         if self.throttle.review(now, reading).is_err() {
             self.base = waited;
         }
-        let is_timed = (is_loaded || self.is_throttling()) && ping();
+        let is_timed = (is_loaded || self.throttle.share().is_some()) && ping();
         self.unanswered_since = is_timed.then(|| self.unanswered_since.unwrap_or(now));
     }
 

@@ -65,6 +65,8 @@ struct Limit {
     level: f64,
     /// The last that was answered, and when.
     delay: (Duration, Time),
+    /// Whether a late echo has come. Until then the other ends may only be down.
+    is_confirmed: bool,
     prompt_rounds: u32,
     /// The level at the start, or when the queue was last long.
     needed: f64,
@@ -79,6 +81,10 @@ impl Limit {
 
     fn follow(&mut self, now: Time, Reading { delay, log_wait, busiest_per_s, .. }: Reading) {
         let (last, last_at) = std::mem::replace(&mut self.delay, (delay, now));
+        if delay > LATE && !std::mem::replace(&mut self.is_confirmed, true) {
+            reached("worker: throttles its clients");
+            tracing::warn!("the log is late on the network, so this worker is slowing its clients");
+        }
         self.prompt_rounds = if delay < TARGET { self.prompt_rounds + 1 } else { 0 };
         let excess_s = delay.as_secs_f64() - TARGET.as_secs_f64();
         let haste = MAX_HASTE.min(HASTE_A_ROUND * f64::from(self.prompt_rounds));
@@ -111,6 +117,10 @@ impl Throttle {
         self.limit.as_ref().map(Limit::share)
     }
 
+    pub fn is_confirmed(&self) -> bool {
+        self.limit.as_ref().is_some_and(|limit| limit.is_confirmed)
+    }
+
     pub fn review(&mut self, now: Time, reading: Reading) -> Result<(), InVain> {
         let Reading { delay, busiest_per_s, .. } = reading;
         self.late_rounds = if delay > LATE { self.late_rounds + 1 } else { 0 };
@@ -120,14 +130,11 @@ impl Throttle {
                 && now >= self.retry_at
                 && !planted("never throttle") =>
             {
-                reached("worker: throttles its clients");
-                tracing::warn!(
-                    "the log is late on the network, so this worker is slowing its clients"
-                );
                 self.limit = Some(Limit {
                     first: busiest_per_s,
                     level: busiest_per_s,
                     delay: (Duration::ZERO, now),
+                    is_confirmed: false,
                     prompt_rounds: 0,
                     needed: busiest_per_s,
                     hopeful_at: now,
@@ -144,9 +151,9 @@ impl Throttle {
                     (self.limit, self.retry_at) = (None, now + RETRY_AFTER);
                     return Err(InVain);
                 }
-                if limit.prompt_rounds >= PROMPT_ROUNDS_TO_END
-                    && busiest_per_s < limit.share() * UNUSED
-                {
+                let is_unused = limit.prompt_rounds >= PROMPT_ROUNDS_TO_END
+                    && busiest_per_s < limit.share() * UNUSED;
+                if is_unused || (delay < TARGET && !limit.is_confirmed) {
                     self.limit = None;
                 }
             }
