@@ -487,7 +487,7 @@ impl Leader {
         let Leader { cx, commits, rollbacks, placer, stops, publisher, .. } = self;
         cx.reviewed_at = now;
         cx.timers.set(Timer::Review, now + cx.timing().review_every.max(cx.gathering_time()));
-        cx.sickness.review(now, &cx.view);
+        cx.sickness.review(now, &cx.view, &cx.heard);
         self.cut_offs.review(cx, now);
         placer.review_complaints(cx, now);
         commits.count_connections(cx, links);

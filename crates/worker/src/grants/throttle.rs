@@ -1,7 +1,8 @@
 //! Limits the bytes of each link while the worker's own traffic fills its network.
 //!
 //! Every link gets the same *share*, of requests and replies together, so the busiest are slowed first.
-//! The share falls for as long as the delay is over its target, and rises while it is under.
+//! The share falls while the *standing* delay is over its target, and rises while it is under. That is the
+//! least of the last few readings: a full link's queue never empties, whereas a crowded host is prompt at times.
 //!
 //! A fault or a crowded host also causes delay, and no share cures that. So the throttle gives up if the share
 //! keeps falling though the queue is not long, and the leader is left to find the machine sick.
@@ -13,7 +14,8 @@ use tidemark_dpr::probe::{planted, reached};
 
 /// Both are below the wait that a heartbeat counts as a lapse.
 const LATE: Duration = Duration::from_millis(60);
-const TARGET: Duration = Duration::from_millis(35);
+const TARGET: Duration = Duration::from_millis(30);
+const STANDING_ROUNDS: usize = 4;
 const LATE_ROUNDS_TO_BEGIN: u32 = 4;
 /// The share is halved while the delay is this long, which damps its swings.
 const HALVED_AT: Duration = Duration::from_millis(120);
@@ -65,6 +67,7 @@ struct Limit {
     level: f64,
     /// The last that was answered, and when.
     delay: (Duration, Time),
+    recent: [Duration; STANDING_ROUNDS],
     /// Whether a late echo has come. Until then the other ends may only be down.
     is_confirmed: bool,
     prompt_rounds: u32,
@@ -85,20 +88,23 @@ impl Limit {
             reached("worker: throttles its clients");
             tracing::warn!("the log is late on the network, so this worker is slowing its clients");
         }
-        self.prompt_rounds = if delay < TARGET { self.prompt_rounds + 1 } else { 0 };
-        let excess_s = delay.as_secs_f64() - TARGET.as_secs_f64();
+        self.recent.rotate_right(1);
+        self.recent[0] = delay;
+        let standing = self.recent.into_iter().fold(delay, Duration::min);
+        self.prompt_rounds = if standing < TARGET { self.prompt_rounds + 1 } else { 0 };
+        let excess_s = standing.as_secs_f64() - TARGET.as_secs_f64();
         let haste = MAX_HASTE.min(HASTE_A_ROUND * f64::from(self.prompt_rounds));
         let step = (haste - GAIN * excess_s * (now - last_at).as_secs_f64()).exp();
-        let is_emptying = delay >= TARGET && delay + TARGET / 2 < last;
+        let is_emptying = standing >= TARGET && delay + TARGET / 2 < last;
         self.level *= if is_emptying { 1.0 } else { step.clamp(1.0 / MAX_STEP, MAX_STEP) };
         let used = self.first.max(busiest_per_s);
-        if delay > LATE {
+        if standing > LATE {
             // It may have grown far past what any link asks for.
             self.level = self.level.min(used * MAX_STEP);
         }
         self.level = self.level.max(self.first * LEAST_LEVEL);
-        let has_backlog = log_wait > delay + BACKLOG;
-        if has_backlog || delay > LONG_QUEUE {
+        let has_backlog = standing > LATE && log_wait > delay + BACKLOG;
+        if has_backlog || (standing > LATE && delay > LONG_QUEUE) {
             self.needed = self.level.min(used);
         }
         if has_backlog || self.level > self.first * LEAST_LEVEL {
@@ -134,6 +140,7 @@ impl Throttle {
                     first: busiest_per_s,
                     level: busiest_per_s,
                     delay: (Duration::ZERO, now),
+                    recent: [delay; _],
                     is_confirmed: false,
                     prompt_rounds: 0,
                     needed: busiest_per_s,
@@ -227,12 +234,16 @@ mod tests {
     fn a_delay_that_is_not_from_load_costs_little_of_it() {
         let noise = |round: u32, most: u32| (round.pow(3).wrapping_mul(2_654_435_761) >> 16) % most;
         let after_a_spike = |round, most| if round % 100 < 6 { 80 } else { noise(round, most) };
-        let faults: [&dyn Fn(u32) -> u32; 6] = [
+        let faults: [&dyn Fn(u32) -> u32; 10] = [
             &|round| if round > 220 { 400 } else { 0 },
             &|round| if round > 220 { 140 } else { 0 },
             &|round| if round % 40 < 6 { 300 - round % 40 * 50 } else { 0 },
             &|round| after_a_spike(round, 40),
+            &|round| after_a_spike(round, 70),
+            &|round| after_a_spike(round, 80),
+            &|round| if round % 20 == 0 { 300 } else { after_a_spike(round, 60) },
             &|round| after_a_spike(round, 110),
+            &|round| after_a_spike(round, 150),
             &|round| after_a_spike(round, 200),
         ];
         for (number, fault) in faults.into_iter().enumerate() {

@@ -8,6 +8,8 @@
 //!
 //! A full network makes a machine late too. Its workers then throttle their clients, which cures most of that,
 //! and they stop if it does not. So a machine that has lately throttled may be late for seven leases.
+//! But one that goes on throttling, where others do as much work without, is *weak*. That is a sickness too,
+//! since sessions that use every shard would all wait for it.
 //!
 //! A worker that has only one hearer cannot tell whose fault its lateness is. So that does not count if a
 //! worker that has several finds the same hearer slow.
@@ -30,6 +32,7 @@ use tidemark_proto::{Lateness, View, WorkerId};
 
 use super::evidence::{Excuse, Lapse};
 use super::median;
+use crate::leader::context::Heard;
 
 // In leases, which are the cluster's measure of how long a healthy machine may be held up.
 /// One lapse counts for a lease at most, so this takes three.
@@ -39,6 +42,7 @@ const THROTTLED_SICK_ABOVE: u32 = 7;
 const REPORT_LASTS: u32 = 3;
 /// As long as a heartbeat remembers a lapse.
 const LAPSE_LASTS: u32 = 16;
+const WEAK_AFTER: u32 = 8;
 /// The last part of the time for a handover, in which no move waits for a preload.
 const HURRY_FOR: u32 = 3;
 const FIRST_STAY: u32 = 50;
@@ -52,6 +56,10 @@ const NODES_FOR_EACH_OUT: usize = 3;
 /// Moves add load, which could make more machines late. So only this share are emptied at once, or a few.
 const NODES_FOR_EACH_LEAVING: usize = 50;
 const FEW_LEAVING: usize = 3;
+/// If more machines than this share throttle, the cluster is full, and none is weak.
+const NODES_FOR_EACH_WEAK: usize = 8;
+/// A machine that does more than this much of the median's work has a busy shard, which would fill any other.
+const WEAK_WORK_PERCENT: u64 = 150;
 
 struct Stay {
     began: Time,
@@ -82,8 +90,8 @@ pub struct Sickness {
     stays: BTreeMap<NodeId, Stay>,
     /// When each node last cost a rollback by its silence, and the run of its supervisor.
     silences: BTreeMap<NodeId, (Time, Incarnation)>,
-    /// When each node last said that it throttles.
-    throttles: BTreeMap<NodeId, Time>,
+    /// When each node first and last said that it throttles, in its latest spell.
+    throttles: BTreeMap<NodeId, (Time, Time)>,
 }
 
 impl Sickness {
@@ -111,18 +119,49 @@ impl Sickness {
 
     pub fn note_throttle(&mut self, now: Time, node: NodeId) {
         if !planted("blame a machine that throttles") {
-            self.throttles.insert(node, now);
+            let (first, last) = self.throttles.entry(node).or_insert((now, now));
+            (*first, *last) = (if now - *last < self.lease { *first } else { now }, now);
         }
     }
 
-    pub fn review(&mut self, now: Time, view: &View) {
+    fn review_throttles(&mut self, now: Time, view: &View, heard: &[Heard]) {
+        let (lease, layout) = (self.lease, &view.layout);
+        self.throttles.retain(|_, (_, last)| now - *last < lease * LAPSE_LASTS);
+        let throttling = self.throttles.iter().filter(|(_, (_, last))| now - *last < lease);
+        let lasting =
+            throttling.clone().filter(|(_, (first, _))| now - *first > lease * WEAK_AFTER);
+        let lasting: Vec<_> = lasting.map(|(&node, _)| node).collect();
+        if lasting.is_empty() || throttling.count() > layout.nodes.len() / NODES_FOR_EACH_WEAK {
+            return;
+        }
+        let mut work = BTreeMap::<NodeId, u64>::new();
+        for (placement, heard) in layout.shards.iter().zip(heard) {
+            let load = heard.state.as_ref().and_then(|state| state.load);
+            *work.entry(placement.owner).or_default() += load.map_or(0, |it| it.units_per_s);
+        }
+        let most = median(work.values().copied()) * WEAK_WORK_PERCENT / 100;
+        for node in lasting {
+            let is_weak =
+                work.get(&node).is_some_and(|&it| it <= most || planted("blame a busy shard"));
+            if is_weak
+                && !planted("keep a weak machine")
+                && !self.is_out(now, node)
+                && self.has_room(now, view)
+                && self.may_leave(now, view)
+            {
+                self.keep_out(now, node);
+            }
+        }
+    }
+
+    pub(in crate::leader) fn review(&mut self, now: Time, view: &View, heard: &[Heard]) {
         let lease = self.lease;
         self.slow_hearers.retain(|_, at| now - *at < lease * LAPSE_LASTS);
         self.lateness.retain(|_, report| now - report.at < lease * REPORT_LASTS);
         self.stays.retain(|_, stay| now - stay.until < lease * REMEMBERED);
         self.sick.clear();
         self.cut_off.clear();
-        self.throttles.retain(|_, at| now - *at < lease * LAPSE_LASTS);
+        self.review_throttles(now, view, heard);
         // A machine that has yet to reach a new leader would count as one that is never late.
         if self.lateness.is_empty() || now - self.since < lease {
             return;

@@ -15,7 +15,7 @@ use super::sick_machines::{NODES, SICK, delay, ensure, is_named, is_out, six_nod
 use super::zones::within;
 use super::{allow_rollbacks, cluster_with, play, status};
 use crate::sim::env::{Env, PLAYER_HOSTS};
-use crate::sim::network::Me;
+use crate::sim::network::{Host, Me};
 use crate::sim::process::{Inbox, Program, Wires};
 use crate::sim::run::finish;
 use crate::sim::world::{Role, World};
@@ -75,11 +75,17 @@ impl Program for Load {
     }
 }
 
-/// Each client offers `per_s` of the command, with a key of one of `SICK`'s shards after its name.
-fn add_load(world: &mut World, clients: u32, per_s: u32, words: &[&[u8]]) -> Rc<RefCell<Counts>> {
+/// Each client offers `per_s` of the command, with a key of one of the host's shards after its name.
+fn add_load(
+    world: &mut World,
+    host: Host,
+    clients: u32,
+    per_s: u32,
+    words: &[&[u8]],
+) -> Rc<RefCell<Counts>> {
     let shards = &status(world).shards;
     let shard_of = |key: &String| shard_of(slot_of(key.as_bytes()), shards.len());
-    let is_there = |key: &String| shards[shard_of(key).index()].placement.owner.0 == SICK as u16;
+    let is_there = |key: &String| shards[shard_of(key).index()].placement.owner.0 == host as u16;
     let key = (0..).map(|it| format!("load{it}")).find(is_there).expect("it has a shard");
     let (shard, mut command, counts) = (shard_of(&key), Vec::new(), Rc::default());
     encode_command(&mut command, &[&[words[0], key.as_bytes()], &words[1..]].concat());
@@ -99,11 +105,12 @@ fn add_load(world: &mut World, clients: u32, per_s: u32, words: &[&[u8]]) -> Rc<
 fn overload(seed: u64, times: u64, bytes_each: u64, words: &[&[u8]]) -> Result<(), String> {
     let world = &mut six_nodes(seed);
     allow_rollbacks(world);
-    let first = add_load(world, 1, 10, &[b"SET", &[b'x'; VALUE_BYTES]]);
+    let first = add_load(world, SICK, 1, 10, &[b"SET", &[b'x'; VALUE_BYTES]]);
     world.env.network.capacities.extend((0..NODES).map(|host| (host, LINK_BYTES_PER_S)));
     play(world, 1000);
     first.borrow_mut().is_over = true;
-    let counts = add_load(world, 4, (times * LINK_BYTES_PER_S / bytes_each / 4) as u32, words);
+    let counts =
+        add_load(world, SICK, 4, (times * LINK_BYTES_PER_S / bytes_each / 4) as u32, words);
     let mut before = 0;
     for second in 0..25 {
         play(world, 1000);
@@ -137,7 +144,7 @@ fn a_machine_that_stays_late_under_its_throttle_gets_its_rate_back_and_loses_its
     guards_against("throttle in vain", |seed| {
         let world = &mut six_nodes(seed);
         allow_rollbacks(world);
-        let counts = add_load(world, 1, 400, &[b"SET", &[b'x'; VALUE_BYTES]]);
+        let counts = add_load(world, SICK, 1, 400, &[b"SET", &[b'x'; VALUE_BYTES]]);
         play(world, 1000);
         delay(world, SICK, 140);
         play(world, 2500);
@@ -158,7 +165,7 @@ fn a_slow_machine_that_holds_its_lease_costs_no_rollback_however_long_its_moves_
             shape.retune = |_| Default::default();
         });
         allow_rollbacks(world);
-        add_load(world, 1, 100, &[b"INCR"]);
+        add_load(world, SICK, 1, 100, &[b"INCR"]);
         delay(world, SICK, 140);
         let port = status(world).workers[SICK].member.address.port();
         world.env.network.port_lags.insert((SICK, port), Duration::from_secs(15));
@@ -183,7 +190,7 @@ fn twice_the_clients_send_a_worker_no_more_batches_and_are_all_served() {
                 };
             });
             assert_eq!(status(world).shards[SICK].placement.owner, NodeId(SICK as u16));
-            let counts = add_load(world, clients, 500, &[b"INCR"]);
+            let counts = add_load(world, SICK, clients, 500, &[b"INCR"]);
             play(world, 1000);
             counts.take();
             play(world, 1000);
@@ -192,5 +199,32 @@ fn twice_the_clients_send_a_worker_no_more_batches_and_are_all_served() {
             ensure(answered > 475 * u64::from(clients), &format!("{answered} were answered"))?;
         }
         Ok(())
+    });
+}
+
+/// Nine machines, of which `SICK` has a link too small for its load. Others have that load too, or none.
+fn is_emptied_for_a_small_link(seed: u64, do_others_work: bool) -> bool {
+    let world = &mut cluster_with(seed, 9, 2, 3, |shape| {
+        (shape.settings.shards, shape.is_large, shape.max_think_us) = (9, false, 1_000_000);
+        (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
+        shape.retune = |_| Default::default();
+    });
+    allow_rollbacks(world);
+    world.env.network.capacities.insert(SICK, LINK_BYTES_PER_S / 2);
+    for host in (0..9).filter(|&host| host == SICK || do_others_work) {
+        add_load(world, host, 1, 700, &[b"SET", &[b'x'; VALUE_BYTES]]);
+    }
+    let is_emptied = within(world, 9000, "it is out", |world| is_out(world, SICK)).is_ok();
+    assert_eq!(status(world).worldline, WorldLine(1));
+    is_emptied
+}
+
+#[test]
+fn a_machine_that_must_throttle_what_the_others_carry_loses_its_shards() {
+    guards_against("keep a weak machine", |seed| {
+        ensure(is_emptied_for_a_small_link(seed, true), "it has kept them")
+    });
+    guards_against("blame a busy shard", |seed| {
+        ensure(!is_emptied_for_a_small_link(seed, false), "it has lost them")
     });
 }
