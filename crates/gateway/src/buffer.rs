@@ -57,6 +57,14 @@ impl Buffer {
         }
     }
 
+    /// Frees its memory if it is empty.
+    #[inline]
+    pub fn release(&mut self) {
+        if self.bytes.is_empty() {
+            self.bytes = Vec::new();
+        }
+    }
+
     /// How much can be appended without allocating.
     #[inline]
     pub fn free_bytes(&self) -> usize {

@@ -250,8 +250,10 @@ impl Connection {
         if self.conversation.waits_for_data() {
             self.deadlines.restart();
         }
-        // The client has asked for the commands behind a chain to wait for its commit.
-        if self.conversation.take_finished_chain()
+        // The client has asked for the commands behind a chain to wait for its commit. And a wait for a
+        // share is no fault of the cluster's, unless commands are timing out.
+        let has_queued = self.flow.take_has_waited() && !self.conversation.has_timed_out(turn);
+        if (self.conversation.take_finished_chain() || has_queued)
             && !self
                 .deadlines
                 .next()
@@ -274,8 +276,10 @@ impl Connection {
             self.parked_until = Some(turn.now.time + ROOM_POLL);
         }
         // To read far ahead for all that queue would only move the flood into memory.
-        let is_paced =
-            self.flow.is_held(turn.share) && !self.conversation.client.library().times_whole_write;
+        let (is_held, has_timeout) =
+            (self.flow.is_held(turn.share), self.conversation.client.library().times_whole_write);
+        self.flow.wants_to_read_far = has_timeout && turn.share.is_some() && !self.is_starved;
+        let is_paced = is_held && !self.must_be_read() && !self.flow.may_read_far();
         if self.input.bytes().is_empty() || self.conversation.is_over() || is_paced {
             self.intake.restart(turn, self.conversation.is_idle());
         } else if !self.has_always_been_stranger() {
@@ -284,6 +288,14 @@ impl Connection {
         self.renew_patience(turn);
         self.cork(turn.now.time);
         self.pause_silence(turn);
+    }
+
+    /// Its library would send a pipeline again that it could not write in time, and the pipeline runs
+    /// only as fast as it commits.
+    #[inline]
+    fn must_be_read(&self) -> bool {
+        self.conversation.client.library().times_whole_write
+            && self.conversation.port() != Port::Fast
     }
 
     #[inline]

@@ -233,7 +233,7 @@ impl Gateway {
         }
         while let Some(id) = self.fair_queue.next().filter(|_| shares_left > 0) {
             let slot = self.slots[id.0].as_mut().expect("it leaves the queue as it is removed");
-            self.fair_queue.grant(now.time, id, &mut slot.connection.flow);
+            self.fair_queue.grant(id, &mut slot.connection.flow, self.config.op_timeout);
             shares_left = shares_left.saturating_sub(1 + self.give_turn(now, core, id));
         }
         // Some requests are refused as they are submitted.

@@ -5,7 +5,7 @@
 
 use super::Connection;
 use super::intake::{Hindrance, MAX_READ_AHEAD_BYTES};
-use crate::command::{Port, Shed, Transaction, Words};
+use crate::command::{Shed, Transaction, Words};
 use crate::resp::{Limits, ProtocolError};
 use crate::thread::{LARGE_INPUT_BYTES, Turn, with_grace};
 
@@ -21,8 +21,7 @@ impl Connection {
             is_overdue: self.deadlines.next().is_some_and(|due| due <= turn.now.time),
             has_timed_out: self.conversation.has_timed_out(turn),
             may_resend: self.conversation.client.may_resend(),
-            must_be_read: self.conversation.client.library().times_whole_write
-                && self.conversation.port() != Port::Fast,
+            must_be_read: self.must_be_read(),
         };
         let Some(kept_bytes) = self.intake.review(turn, self.input.bytes().len(), why) else {
             return;

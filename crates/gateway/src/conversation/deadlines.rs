@@ -14,6 +14,7 @@
 //! The rule has two exceptions. An overdue command gets no quarter if its shard has just let
 //! another of the connection's commands time out. And one that the gateway itself held back, behind
 //! large writes or large or unread replies, has its whole time again from when the reply before it could be read.
+//! So has one that queued for its connection's share, from when it got that.
 //!
 //! go-redis repeats a pipeline in more cases than other clients. So a connection that names it gets
 //! `TRYAGAIN:` with a colon, and has one and a half timeouts for all the replies of a pipeline that writes.

@@ -10,7 +10,7 @@ use super::split::Join;
 use crate::buffer::Buffer;
 use crate::command::Refusal;
 use crate::resp::Protocol;
-use crate::thread::{BatchId, CallId, KEPT_DEPTH};
+use crate::thread::{BatchId, CallId};
 
 /// Entries are numbered from the connection's start.
 pub type EntryId = usize;
@@ -182,8 +182,12 @@ impl Entries {
         self.part_at(id).expect("lanes and joins name only parts")
     }
 
-    pub fn shrink(&mut self) {
-        self.entries.shrink_to(KEPT_DEPTH);
+    /// It is empty.
+    pub fn shrink(&mut self, kept_depth: usize) {
+        self.entries.shrink_to(kept_depth);
+        if kept_depth == 0 {
+            self.bytes.release();
+        }
     }
 
     #[inline]

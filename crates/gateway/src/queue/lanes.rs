@@ -19,7 +19,7 @@ use tidemark_dpr::{Frontier, RanAt, Seq, Session, SessionId, ShardId, Time, Worl
 use super::entries::{Entries, EntryId, Part, State};
 use crate::command::{Refusal, revoked};
 use crate::thread::{
-    BatchId, Demand, Forecast, Grant, KEPT_DEPTH, MAX_SHARED_REPLY_BYTES, Purpose, Turn, with_grace,
+    BatchId, Demand, Forecast, Grant, MAX_SHARED_REPLY_BYTES, Purpose, Turn, with_grace,
 };
 
 /// Bounds a batch's commands. The size of its replies is not known beforehand, so batches start
@@ -494,12 +494,12 @@ impl Lanes {
     }
 
     /// The queue is empty.
-    pub fn shrink(&mut self) {
+    pub fn shrink(&mut self, kept_depth: usize) {
         self.lanes.clear();
-        self.lanes.shrink_to(KEPT_DEPTH);
-        self.ready.shrink_to(KEPT_DEPTH);
-        if self.batches.capacity() > KEPT_DEPTH {
-            self.batches = Slab::with_capacity(KEPT_DEPTH);
+        self.lanes.shrink_to(kept_depth);
+        self.ready.shrink_to(kept_depth);
+        if self.batches.capacity() > kept_depth {
+            self.batches = Slab::with_capacity(kept_depth);
         }
     }
 

@@ -204,7 +204,7 @@ impl Queue {
         while self.release_front(turn, &mut output, committed) {}
         self.output = output;
         if self.is_empty() {
-            self.entries.shrink();
+            self.entries.shrink(turn.kept_depth());
         }
         self.entries.ids().start != front
     }

@@ -299,8 +299,8 @@ impl Queue {
         let has_answered = self.entries.ids().start != front;
         if has_answered && !self.has_plain() {
             (self.plain.is_exclusive, self.lanes.has_timed_out) = (false, false);
-            self.entries.shrink();
-            self.lanes.shrink();
+            self.entries.shrink(turn.kept_depth());
+            self.lanes.shrink(turn.kept_depth());
         }
         Ok(has_answered)
     }

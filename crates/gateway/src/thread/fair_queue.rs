@@ -6,6 +6,7 @@
 //!
 //! A share is what the thread has started in the last half of a timeout, divided among its busy
 //! connections. So each hears something that often, and its batches are as long as that allows.
+//! If the rate falls, those that have waited for longer get less, so that the rest do not wait longer still.
 //! The order is that of self-clocked fair queueing: one that asks for a tenth as much waits a tenth as long.
 //!
 //! Commands for a shard that is down would hold the window shut. So those of a connection that waits for
@@ -27,6 +28,8 @@ const FADE_EVERY: Duration = Duration::from_millis(50);
 pub const BYTES_PER_COMMAND: usize = 4 << 10;
 const MIN_SHARE: Work = Work { commands: 4, bytes: 2 << 10 };
 pub const MAX_SHARE_BYTES: usize = 64 << 10;
+/// So many queued connections at most are read far ahead, only to spare their libraries a timeout.
+const MAX_FAR_READERS: usize = 512;
 /// A connection that has no more than this at the workers, and to start, need not queue.
 const LIGHT: Work = Work { commands: 16, bytes: 1 << 10 };
 
@@ -45,6 +48,14 @@ pub struct Load {
     pub is_stuck: bool,
 }
 
+#[derive(Clone, Copy)]
+struct Queued {
+    since: Time,
+    /// Its place.
+    finish: u64,
+    credit_bytes: usize,
+}
+
 /// One connection's part.
 #[derive(Default)]
 pub struct Flow {
@@ -52,8 +63,12 @@ pub struct Flow {
     credit_bytes: usize,
     /// How much input it had when a command of its last turn was held back.
     held_bytes: Option<usize>,
-    /// Its place in the queue, and the credit that it will get.
-    queued: Option<(u64, usize)>,
+    queued: Option<Queued>,
+    /// It has left the queue since its last turn.
+    has_waited: bool,
+    /// Whether it would be one of the [`MAX_FAR_READERS`], and whether it is.
+    pub wants_to_read_far: bool,
+    reads_far: bool,
     /// Since its last turn.
     started: Work,
     /// What it has at the workers.
@@ -93,6 +108,16 @@ impl Flow {
     }
 
     #[inline]
+    pub fn may_read_far(&self) -> bool {
+        self.reads_far
+    }
+
+    #[inline]
+    pub fn take_has_waited(&mut self) -> bool {
+        std::mem::take(&mut self.has_waited)
+    }
+
+    #[inline]
     pub fn is_queued(&self) -> bool {
         self.queued.is_some()
     }
@@ -108,6 +133,8 @@ pub struct FairQueue {
     load: usize,
     in_window: usize,
     busy: usize,
+    far_readers: usize,
+    now: Time,
     window_number: u64,
     /// When the window last had room.
     open_at: Time,
@@ -119,6 +146,7 @@ pub struct FairQueue {
 impl FairQueue {
     #[inline]
     pub fn tick(&mut self, now: Time, op_timeout: Duration) {
+        self.now = now;
         if self.in_window < WINDOW {
             self.open_at = now;
         } else if now >= self.open_at + MAX_SHUT {
@@ -168,6 +196,11 @@ impl FairQueue {
         let is_busy = load > 0 || flow.is_queued();
         self.busy = self.busy - usize::from(flow.is_busy) + usize::from(is_busy);
         flow.is_busy = is_busy;
+        if flow.wants_to_read_far || flow.reads_far {
+            let others = self.far_readers - usize::from(flow.reads_far);
+            flow.reads_far = flow.wants_to_read_far && others < MAX_FAR_READERS;
+            self.far_readers = others + usize::from(flow.reads_far);
+        }
         started.commands
     }
 
@@ -177,7 +210,7 @@ impl FairQueue {
             // Shares change, and what was read for one should not wait for two.
             let credit_bytes = held_bytes.min(2 * share.bytes);
             let finish = self.virtual_time + credit_bytes as u64;
-            flow.queued = Some((finish, credit_bytes));
+            flow.queued = Some(Queued { since: self.now, finish, credit_bytes });
             self.waiting.insert((finish, id));
         }
     }
@@ -188,16 +221,22 @@ impl FairQueue {
         self.waiting.first().filter(|_| self.in_window < WINDOW).map(|&(_, id)| id)
     }
 
-    pub fn grant(&mut self, now: Time, id: ConnectionId, flow: &mut Flow) {
-        let (finish, credit_bytes) = flow.queued.take().expect("it was next");
+    pub fn grant(&mut self, id: ConnectionId, flow: &mut Flow, op_timeout: Duration) {
+        let Queued { since, finish, credit_bytes } = flow.queued.take().expect("it was next");
         self.waiting.remove(&(finish, id));
-        (self.virtual_time, flow.credit_bytes, self.open_at) = (finish, credit_bytes, now);
+        (self.virtual_time, self.open_at) = (finish, self.now);
+        // It is halved for each tenth of a timeout past the usual wait.
+        let lateness = (self.now - since).saturating_sub(op_timeout * 3 / 5);
+        let part = (-lateness.div_duration_f64(op_timeout / 10)).exp2();
+        (flow.credit_bytes, flow.has_waited) =
+            ((credit_bytes as f64 * part).ceil().max(1.0) as usize, true);
     }
 
     pub fn remove(&mut self, id: ConnectionId, flow: &mut Flow) {
-        if let Some((finish, _)) = flow.queued.take() {
+        if let Some(Queued { finish, .. }) = flow.queued.take() {
             self.waiting.remove(&(finish, id));
         }
+        flow.wants_to_read_far = false;
         self.account(id, flow, Load::default());
     }
 

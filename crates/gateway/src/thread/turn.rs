@@ -11,7 +11,7 @@ use super::fair_queue::Work;
 use super::gaps::Gaps;
 use super::home::Home;
 use super::limits::{
-    Claimant, Demand, FREE_REPLY_POOL_BYTES, Grant, Holdings, MAX_SHARED_REPLY_BYTES,
+    Claimant, Demand, FREE_REPLY_POOL_BYTES, Grant, Holdings, KEPT_DEPTH, MAX_SHARED_REPLY_BYTES,
     MIN_FREE_REPLY_BYTES, Room,
 };
 use super::senior::Rank;
@@ -111,6 +111,13 @@ impl Turn<'_> {
         self.home.map_or(Rank::Senior, |it| {
             it.handovers.clone().rank(self.now.time, self.view(), it.worker)
         })
+    }
+
+    /// How many commands an idle connection keeps room for. In a flood, the next to be served takes over
+    /// that memory while it is still in the processor's cache.
+    #[inline]
+    pub fn kept_depth(&self) -> usize {
+        if self.share.is_some() { 0 } else { KEPT_DEPTH }
     }
 
     /// For a step that starts now.

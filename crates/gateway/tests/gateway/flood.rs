@@ -17,6 +17,7 @@ struct Flood {
     rig: Rig,
     /// In the order in which the driver reads them.
     senders: VecDeque<(ConnectionId, Vec<u8>)>,
+    work_per_step: isize,
     work_left: isize,
     /// The commands that have been read, and each connection's results.
     read: usize,
@@ -27,7 +28,15 @@ struct Flood {
 impl Flood {
     fn new() -> Flood {
         let (senders, results) = Default::default();
-        Flood { rig: Rig::new(), senders, work_left: 0, read: 0, results, errors: 0 }
+        Flood {
+            rig: Rig::new(),
+            senders,
+            work_per_step: WORK_PER_STEP,
+            work_left: 0,
+            read: 0,
+            results,
+            errors: 0,
+        }
     }
 
     fn add(&mut self, connections: usize, port: Port, key: &str) -> Vec<ConnectionId> {
@@ -52,7 +61,7 @@ impl Flood {
                 senders.rotate_left(1);
             }
         }
-        self.work_left = self.work_left.min(0) + WORK_PER_STEP;
+        self.work_left = self.work_left.min(0) + self.work_per_step;
         while self.work_left > 0 && rig.has_requests() {
             let before = rig.ran;
             rig.deliver(Outcome::Ran(rig.open_version()), &Reply::Int(1));
@@ -100,6 +109,31 @@ fn a_flood_keeps_the_rate_shares_it_fairly_and_fails_nothing() {
         let unrun = many.read - many.rig.ran;
         assert!(unrun < 3 * total, "{port:?}: {unrun} commands were read ahead");
     }
+}
+
+#[test]
+fn a_flood_fails_nothing_when_the_cluster_slows_to_a_third() {
+    let (mut flood, ids) = flood(1000, Port::Durable);
+    flood.work_per_step /= 3;
+    let rates = flood.run(15, &ids);
+    assert_eq!(flood.errors, 0);
+    assert!(rates.iter().all(|&rate| rate > 0));
+}
+
+#[test]
+fn a_library_with_a_timeout_can_write_its_whole_pipeline_during_a_flood() {
+    let (mut flood, _) = flood(1000, Port::Fast);
+    let id = flood.rig.connect_stock(Port::Fast);
+    flood.rig.say(id, "CLIENT SETINFO LIB-NAME redis-py");
+    let (set, mut unwritten) = (format!("SET {{b}} {}\n", "x".repeat(10_000)), 1000);
+    for _ in 0..4000 / STEP_MS {
+        while unwritten > 0 && flood.rig.gateway.wants_input(id) {
+            flood.rig.gateway.handle_input(id, set.as_bytes());
+            unwritten -= 1;
+        }
+        flood.step();
+    }
+    assert_eq!(unwritten, 0);
 }
 
 #[test]
