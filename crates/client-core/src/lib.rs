@@ -32,6 +32,7 @@ mod postings;
 mod probes;
 mod requests;
 mod routing;
+mod send_rule;
 mod subscription;
 mod suspensions;
 mod table;

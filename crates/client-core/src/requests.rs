@@ -14,6 +14,7 @@ use tidemark_dpr::{
 use tidemark_proto::{Busy, ClientToWorker, Link, Outcome, Reply, ReplyLimit, Request, TokenClaim};
 
 use super::chains::one_chain_claim;
+use super::send_rule::{Obstacle, SendRule};
 use super::table::{Goal, Held, Key, Kind, Pending, Place, Run, Ticket, Until};
 use super::{Answer, Core, Failure, Mode, NO_DEADLINE_YET, OnDeferral, Replies, Returned};
 
@@ -30,7 +31,7 @@ impl<T> Core<T> {
     #[inline]
     pub(super) fn advance(&mut self, now: Time, key: Key) {
         let Some(view) = &self.subscription.view else { return self.park(key, Until::Decided) };
-        let Pending { session, seen, goal, .. } = &mut self.table[key];
+        let Pending { session, seen, goal, deadline, .. } = &mut self.table[key];
         if seen.is_some_and(|seen| view.eras.lack(seen)) {
             let failure = goal.unless_it_may_have_run(Failure::OtherHistory);
             return self.complete(key, Err(failure));
@@ -56,23 +57,6 @@ impl<T> Core<T> {
                 return self.complete(key, Err(failure));
             }
         }
-        if session.last_part() != Part::ANY && matches!(goal, Goal::Run(_)) {
-            return self.advance_once_mirrored(now, key);
-        }
-        self.advance_current(now, key);
-    }
-
-    #[inline(never)]
-    fn advance_once_mirrored(&mut self, now: Time, key: Key) {
-        if !self.awaits_mirror(key) {
-            self.advance_current(now, key);
-        }
-    }
-
-    /// The rest of [`advance`](Self::advance), for a session that may go on.
-    #[inline(always)]
-    fn advance_current(&mut self, now: Time, key: Key) {
-        let Pending { session, goal, deadline, .. } = &mut self.table[key];
         let run = match (goal, session.after()) {
             (Goal::Run(run), _) => run,
             (Goal::Commit, Some(newest)) => return self.await_commit(now, key, newest),
@@ -85,20 +69,23 @@ impl<T> Core<T> {
         if run.kind.is_ours() && !run.is_doubtful() {
             run.stamp = self.subscription.stamp;
         }
-        // An attempt that may have run in this world-line has already taken the risk.
         let is_at_risk = run.unanswered_in == Some(session.worldline());
-        let max_age = match session.id() {
-            SessionId::NONE => self.max_exposure,
-            _ => self.suspensions.limit(now, self.max_exposure),
-        };
-        if !is_at_risk && !session.may_send(now, max_age) {
-            reached("client: holds a session back");
-            let (_, oldest, _) = session.spans(now).next().expect("something holds it back");
-            // If only the wall clock has aged the reply, its version may be far from its seal.
-            if session.may_send(now, self.max_exposure) {
-                return self.await_commit(now, key, oldest);
+        let (mirrors, suspensions, max_exposure) =
+            (&self.mirrors, &self.suspensions, self.max_exposure);
+        match (SendRule { mirrors, suspensions, max_exposure })
+            .check(now, session, run.shard, is_at_risk)
+        {
+            Ok(()) => {}
+            Err(Obstacle::Unmirrored(shard, seq)) => return self.await_mirror(key, shard, seq),
+            Err(Obstacle::TooFarAhead) => {
+                reached("client: holds a session back");
+                let (_, oldest, _) = session.spans(now).next().expect("something holds it back");
+                // If only the wall clock has aged the reply, its version may be far from its seal.
+                if session.may_send(now, self.max_exposure) {
+                    return self.await_commit(now, key, oldest);
+                }
+                return self.park(key, committed(oldest));
             }
-            return self.park(key, committed(oldest));
         }
         let has_ticket = run.ticket.is_some();
         let was_refused = has_ticket || run.was_deferred;

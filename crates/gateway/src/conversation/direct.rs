@@ -161,7 +161,7 @@ impl Conversation {
             let fits = token.basis.database.is_sharded()
                 && is_ready(turn, token)
                 && !self.calls.is_running(session)
-                && turn.core.may_go_on(turn.now, &mut token.session, token.basis.point);
+                && turn.core.may_go_on(turn.now, &mut token.session, token.basis.point, shard);
             if !fits {
                 round.tokens.pop();
                 return None;
