@@ -170,6 +170,10 @@ impl Connection {
             self.shed_all();
         }
         self.conversation.answer(turn);
+        // A wait for a share is no fault of the cluster's, unless commands are timing out.
+        if self.flow.take_has_waited() && !self.conversation.has_timed_out(turn) {
+            self.restart_deadlines(turn);
+        }
         let may_start_more = self.start_commands(turn);
         let has_answered = self.conversation.send(turn, may_start_more, self.is_backlogged());
         if self.conversation.is_halted() {
@@ -250,22 +254,25 @@ impl Connection {
         if self.conversation.waits_for_data() {
             self.deadlines.restart();
         }
-        // The client has asked for the commands behind a chain to wait for its commit. And a wait for a
-        // share is no fault of the cluster's, unless commands are timing out.
-        let has_queued = self.flow.take_has_waited() && !self.conversation.has_timed_out(turn);
-        if (self.conversation.take_finished_chain() || has_queued)
-            && !self
-                .deadlines
-                .next()
-                .is_some_and(|due| self.conversation.client.may_have_given_up(due))
-        {
-            self.deadlines.restart();
+        // The client has asked for the commands behind a chain to wait for its commit.
+        if self.conversation.take_finished_chain() {
+            self.restart_deadlines(turn);
         }
         // If the next command is overdue, its client may have given up on those behind it too.
         if self.intake.reads_early() && self.deadlines.next().is_some_and(|due| due > now) {
             self.deadlines.restart_past(USUAL_READ_AHEAD_BYTES);
         }
         self.deadlines.note(self.input.bytes().len(), now, turn.config.op_timeout);
+    }
+
+    /// Gives the input its whole time again. A command that may have been given up keeps the time by
+    /// which that is known.
+    fn restart_deadlines(&mut self, turn: &Turn) {
+        if !self.deadlines.next().is_some_and(|due| self.conversation.client.may_have_given_up(due))
+        {
+            self.deadlines.restart();
+            self.deadlines.note(self.input.bytes().len(), turn.now.time, turn.config.op_timeout);
+        }
     }
 
     #[inline]
@@ -275,11 +282,7 @@ impl Connection {
         if turn.lacks_room {
             self.parked_until = Some(turn.now.time + ROOM_POLL);
         }
-        // To read far ahead for all that queue would only move the flood into memory.
-        let (is_held, has_timeout) =
-            (self.flow.is_held(turn.share), self.conversation.client.library().times_whole_write);
-        self.flow.wants_to_read_far = has_timeout && turn.share.is_some() && !self.is_starved;
-        let is_paced = is_held && !self.must_be_read() && !self.flow.may_read_far();
+        let is_paced = self.review_pace(turn);
         if self.input.bytes().is_empty() || self.conversation.is_over() || is_paced {
             self.intake.restart(turn, self.conversation.is_idle());
         } else if !self.has_always_been_stranger() {
@@ -288,6 +291,21 @@ impl Connection {
         self.renew_patience(turn);
         self.cork(turn.now.time);
         self.pause_silence(turn);
+    }
+
+    /// Returns whether it is read only as fast as it is served. In a flood, to read far ahead for all that
+    /// are slowed would only move the flood into memory.
+    #[inline]
+    fn review_pace(&mut self, turn: &Turn) -> bool {
+        let has_timeout = self.conversation.client.library().times_whole_write;
+        self.flow.wants_to_read_far = has_timeout && turn.share.is_some() && !self.is_starved;
+        if turn.share.is_none() || self.must_be_read() || self.flow.may_read_far() {
+            return false;
+        }
+        self.flow.is_held(turn.share)
+            || !(self.is_backlogged()
+                || self.conversation.is_blocked()
+                || self.conversation.has_timed_out(turn))
     }
 
     /// Its library would send a pipeline again that it could not write in time, and the pipeline runs

@@ -4,7 +4,7 @@
 //! wait there, time out together, and be left in doubt. So past that, connections queue for *shares*,
 //! and each is read only about one share ahead. The rest stays in the sockets, and TCP slows the senders.
 //!
-//! A share is what the thread has started in the last half of a timeout, divided among its busy
+//! A share is what the thread has finished in the last half of a timeout, divided among its busy
 //! connections. So each hears something that often, and its batches are as long as that allows.
 //! If the rate falls, those that have waited for longer get less, so that the rest do not wait longer still.
 //! The order is that of self-clocked fair queueing: one that asks for a tenth as much waits a tenth as long.
@@ -22,10 +22,10 @@ use super::tag::ConnectionId;
 
 /// About 20 ms of work for a thread, and as much as one connection may have unanswered.
 const WINDOW: usize = 16_384;
-const MAX_SHUT: Duration = Duration::from_millis(250);
+const MAX_SHUT: Duration = Duration::from_millis(500);
 const FADE_EVERY: Duration = Duration::from_millis(50);
 /// So many bytes of commands are as much load as one more command.
-pub const BYTES_PER_COMMAND: usize = 4 << 10;
+pub const BYTES_PER_COMMAND: usize = 1 << 10;
 const MIN_SHARE: Work = Work { commands: 4, bytes: 2 << 10 };
 pub const MAX_SHARE_BYTES: usize = 64 << 10;
 /// So many queued connections at most are read far ahead, only to spare their libraries a timeout.
@@ -71,6 +71,8 @@ pub struct Flow {
     reads_far: bool,
     /// Since its last turn.
     started: Work,
+    /// How much input stood for one command of load, the last time that it started any.
+    bytes_each: usize,
     /// What it has at the workers.
     load: usize,
     /// The part of that which counts towards the window of this number.
@@ -140,7 +142,7 @@ pub struct FairQueue {
     open_at: Time,
     faded_at: Time,
     /// It fades, so as to cover about half of a timeout.
-    started: Work,
+    finished: Work,
 }
 
 impl FairQueue {
@@ -155,8 +157,8 @@ impl FairQueue {
         if now >= self.faded_at + FADE_EVERY {
             let kept = (-(now - self.faded_at).div_duration_f64(op_timeout / 2)).exp();
             let fade = |sum: usize| (sum as f64 * kept) as usize;
-            let Work { commands, bytes } = self.started;
-            (self.started, self.faded_at) =
+            let Work { commands, bytes } = self.finished;
+            (self.finished, self.faded_at) =
                 (Work { commands: fade(commands), bytes: fade(bytes) }, now);
         }
     }
@@ -169,7 +171,7 @@ impl FairQueue {
     }
 
     fn share(&self) -> Work {
-        let (Work { commands, bytes }, busy) = (self.started, self.busy.max(1));
+        let (Work { commands, bytes }, busy) = (self.finished, self.busy.max(1));
         Work {
             commands: (commands / busy).max(MIN_SHARE.commands),
             bytes: (bytes / busy).clamp(MIN_SHARE.bytes, MAX_SHARE_BYTES),
@@ -182,11 +184,13 @@ impl FairQueue {
     pub fn account(&mut self, id: ConnectionId, flow: &mut Flow, load: Load) -> usize {
         let Load { commands: load, is_stuck } = load;
         let started = std::mem::take(&mut flow.started);
-        self.started.commands += started.commands;
-        self.started.bytes += started.bytes;
+        let added = started.commands + started.bytes / BYTES_PER_COMMAND;
+        flow.bytes_each = started.bytes.checked_div(added).unwrap_or(flow.bytes_each);
+        let finished = (flow.load + added).saturating_sub(load);
+        self.finished.commands += finished;
+        self.finished.bytes += finished * flow.bytes_each;
         let before = if flow.in_window.0 == self.window_number { flow.in_window.1 } else { 0 };
-        let most = before + started.commands + started.bytes / BYTES_PER_COMMAND;
-        let in_window = if is_stuck { 0 } else { load.min(most) };
+        let in_window = if is_stuck { 0 } else { load.min(before + added) };
         self.in_window = self.in_window - before + in_window;
         self.load = self.load - flow.load + load;
         (flow.load, flow.in_window) = (load, (self.window_number, in_window));

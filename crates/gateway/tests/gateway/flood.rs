@@ -17,6 +17,7 @@ struct Flood {
     rig: Rig,
     /// In the order in which the driver reads them.
     senders: VecDeque<(ConnectionId, Vec<u8>)>,
+    value_bytes: usize,
     work_per_step: isize,
     work_left: isize,
     /// The commands that have been read, and each connection's results.
@@ -31,6 +32,7 @@ impl Flood {
         Flood {
             rig: Rig::new(),
             senders,
+            value_bytes: 160,
             work_per_step: WORK_PER_STEP,
             work_left: 0,
             read: 0,
@@ -41,7 +43,8 @@ impl Flood {
 
     fn add(&mut self, connections: usize, port: Port, key: &str) -> Vec<ConnectionId> {
         let ids: Vec<_> = (0..connections).map(|_| self.rig.connect_stock(port)).collect();
-        let set = format!("*3\r\n$3\r\nSET\r\n$3\r\n{key}\r\n$160\r\n{}\r\n", "x".repeat(160));
+        let (bytes, value) = (self.value_bytes, "x".repeat(self.value_bytes));
+        let set = format!("*3\r\n$3\r\nSET\r\n$3\r\n{key}\r\n${bytes}\r\n{value}\r\n");
         self.senders.extend(ids.iter().map(|&id| (id, set.clone().into_bytes())));
         ids
     }
@@ -53,7 +56,7 @@ impl Flood {
             let (id, command) = &senders[0];
             if read_bytes < rig.gateway.read_bytes_per_poll(Time(u64::MAX)) {
                 if rig.gateway.wants_input(*id) {
-                    let count = rig.gateway.read_bytes(*id) / command.len();
+                    let count = (rig.gateway.read_bytes(*id) / command.len()).max(1);
                     rig.gateway.handle_input(*id, &command.repeat(count));
                     (self.read, read_bytes) =
                         (self.read + count, read_bytes + count * command.len());
@@ -118,6 +121,21 @@ fn a_flood_fails_nothing_when_the_cluster_slows_to_a_third() {
     let rates = flood.run(15, &ids);
     assert_eq!(flood.errors, 0);
     assert!(rates.iter().all(|&rate| rate > 0));
+}
+
+#[test]
+fn a_flood_of_large_values_is_not_read_into_memory_while_the_cluster_stalls_now_and_then() {
+    let mut flood = Flood { value_bytes: 20_000, ..Flood::new() };
+    let ids = flood.add(3000, Port::Fast, "{b}");
+    for _ in 0..4 {
+        for (work_per_step, seconds) in [(80, 2), (0, 1)] {
+            flood.work_per_step = work_per_step;
+            flood.run(seconds, &ids);
+        }
+    }
+    let unrun = flood.read - flood.rig.ran;
+    assert_eq!(flood.errors, 0);
+    assert!(unrun < 4 * ids.len(), "{unrun} commands were read ahead");
 }
 
 #[test]
