@@ -331,6 +331,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 800 | [Two stalled disks](800-two-stalled-disks.md) |
 | 801 | [Refills that give way to commits](801-refills-that-give-way.md) |
 | 802 | [What makes commits late on many machines](802-late-commits-on-many-machines.md) |
+| 810 | [A gateway that holds under a flood](810-a-flooded-gateway.md) |
+| 811 | [One queue in the gateway](811-one-queue-in-the-gateway.md) |
 | 850 | [A new leader within the lease](850-a-leader-within-the-lease.md) |
 | 851 | [A late store is left at once](851-a-late-store-is-left-at-once.md) |
 | 852 | [What a short lease shortens](852-what-a-short-lease-shortens.md) |
@@ -657,6 +659,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B155 | [An old etcd from after the histories parted erases the commits of a node that is off](bug-B155-etcd-from-after-the-parting-erases-notes.md) |
 | B156 | [A stop that begins seconds later still cuts a slow pipeline](bug-B156-later-stop-cuts-a-slow-pipeline.md) |
 | B200 | [redis-py calls a watched transaction that ran "not executed"](bug-B200-spare-halted-hides-indoubt.md) |
+| B300 | [Tokens' replies change places behind an `UNWATCH`](bug-B300-tokens-replies-change-places.md) |
 | B149 | [A restart parts a transaction from its watch on a gateway's ports](bug-B149-restart-parts-a-watch-at-a-gateway.md) |
 | B180 | [A cluster that refuses every write for memory is `healthy`](bug-B180-full-cluster-is-healthy.md) |
 | B151 | [A clean stop cuts a slow pipeline, and it runs twice](bug-B151-clean-stop-cuts-a-slow-pipeline.md) |
