@@ -223,9 +223,9 @@ pub struct Knobs {
     #[arg(long, value_name = "BOOL", default_value_t = Knobs::default().followers)]
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     pub followers: bool,
-    // A worker whose turns are long is relieved without this, which took reply p99 at 6M/s from tens
-    // of milliseconds to under two (journal/830-relieving-a-worker-by-its-turns.md). It is off because
-    // each migration pauses a shard. Set it to level the workers before any is slowed.
+    // A worker whose turns are long is relieved without this, and no gain beyond that was measured
+    // (journal/830-relieving-a-worker-by-its-turns.md). It is off because each migration pauses a
+    // shard. Set it to level the workers before any is slowed.
     /// Also migrate shards from a worker that keeps up, above this load a second (about 4 for a plain
     /// request, or 13 for a token's at a worker's port); 0 stops all balancing. Ignored with --max-memory
     #[arg(long, value_name = "LOAD")]

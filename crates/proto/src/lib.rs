@@ -76,8 +76,8 @@ pub use mirror::{
 };
 pub use postings::{Post, Posting, PostingId, Postings};
 pub use progress::{
-    Detour, Followed, Following, LastReports, Load, Mirroring, ProgressReport, Purpose,
-    RenewalRequest, SavedReports, ShardReport, ShardState, Stage, Turns, WorkerMemory,
+    Detour, Followed, Following, LastReports, Mirroring, ProgressReport, Purpose, RenewalRequest,
+    SavedReports, ShardReport, ShardState, Stage, Turns, WorkerMemory,
 };
 pub use questions::{Deletions, LogCheck, LogFault, Survey};
 pub use readings::{Latencies, Lost, LostCounts, Readings};

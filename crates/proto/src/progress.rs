@@ -209,8 +209,8 @@ pub struct ShardState {
     pub operations: u64,
     /// How many of those a rollback has undone.
     pub undone_operations: u64,
-    /// Once it has served long enough to say.
-    pub load: Option<Load>,
+    /// How much work it is, in units of about a cache miss, once it has served long enough to say.
+    pub load_per_s: Option<u64>,
     pub worker_turns: Turns,
     /// A backup is reading it, and would have to start again if any shard changed hands.
     pub is_tapped: bool,
@@ -220,15 +220,6 @@ pub struct ShardState {
     pub mirroring: Mirroring,
     /// `keys`, by database.
     pub databases: Vec<KeyCount>,
-}
-
-/// How much of its worker's thread a shard takes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Load {
-    /// A unit is about a cache miss.
-    pub units_per_s: u64,
-    /// The same, at what a unit has lately cost that worker.
-    pub us_per_s: u64,
 }
 
 /// How long the turns of a worker's event loop are.

@@ -194,14 +194,13 @@ impl Reporter {
         Sources { ownership, subscribers, unreached, compactor, has_lacked_memory, .. }: Sources,
         message: &mut ProgressReport,
     ) {
-        let units = cx.shards.iter_mut().map(|it| it.load_meter.review(now, it.is_serving()));
-        let worker_turns = self.turns.review(now, units.sum());
+        cx.shards.iter_mut().for_each(|shard| shard.load_meter.review(now, shard.is_serving()));
+        let worker_turns = self.turns.review(now);
         let kept = ownership.loads.in_memory().map(|(shard, position, _)| (shard, position));
         message.kept = Some(kept.collect());
         message.followed = Some(ownership.followers.report(cx));
         let wants_mirrors = cx.config.tuning.mirrors && full_copies > 1;
         message.states.extend(cx.shards.iter().map(|shard| ShardState {
-            load: shard.load_meter.load(&self.turns),
             worker_turns,
             mirroring: shard.mirroring(wants_mirrors),
             ..shard.state(now, full_copies)

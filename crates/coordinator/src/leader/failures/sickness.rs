@@ -136,8 +136,8 @@ impl Sickness {
         }
         let mut work = BTreeMap::<NodeId, u64>::new();
         for (placement, heard) in layout.shards.iter().zip(heard) {
-            let load = heard.state.as_ref().and_then(|state| state.load);
-            *work.entry(placement.owner).or_default() += load.map_or(0, |it| it.units_per_s);
+            let load = heard.state.as_ref().and_then(|state| state.load_per_s);
+            *work.entry(placement.owner).or_default() += load.unwrap_or(0);
         }
         let most = median(work.values().copied()) * WEAK_WORK_PERCENT / 100;
         for node in lasting {

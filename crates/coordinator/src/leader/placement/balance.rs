@@ -5,9 +5,8 @@
 //! The *migration target* first follows the shard's files, while the owner serves. Then the owner leaves as it would
 //! for another node, and lets go of the files, and the migration target has only the last moments to replay.
 //!
-//! A migration pauses its shard, so only a worker whose [turns](Turns) are long is relieved. Its node's
-//! loads are then compared in time, which also evens out slow cores. An operator may also name a load
-//! in units above which any worker is relieved.
+//! A migration pauses its shard, so only a worker whose [turns](Turns) are long is relieved. An operator
+//! may also name a load above which any worker is.
 //!
 //! A load counts what was served, so a *saturated* worker, at which requests queue, may look like the
 //! quietest. It is given nothing, and while there is one no other worker of its node is relieved.
@@ -20,9 +19,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_proto::{
-    Following, Load, MigrationTarget, Phase, Revision, ShardState, Turns, WorkerId,
-};
+use tidemark_proto::{Following, MigrationTarget, Phase, Revision, ShardState, Turns, WorkerId};
 
 use super::moves::Moves;
 use crate::leader::context::Context;
@@ -32,9 +29,9 @@ const PLAN_EVERY: Duration = Duration::from_millis(200);
 const TOLERANCE: f64 = 1.12;
 /// and if that would take at least this share off it.
 const MIN_RELIEF: f64 = 0.05;
-/// With fewer units a second, about 100,000 requests, long turns come from long commands or a starved
+/// Below this load, about 100,000 requests a second, long turns come from long commands or a starved
 /// machine. Loads do not show which shard is to blame for those.
-const MIN_QUEUED_UNITS: u64 = 400_000;
+const MIN_QUEUED_LOAD: u64 = 400_000;
 /// Each migration's first read takes a core.
 const MAX_MIGRATIONS: usize = 4;
 /// How long a follower may make no progress.
@@ -64,7 +61,7 @@ pub struct Balance {
     /// When each migration began, and how much log its target was last sent to catch up on.
     under_way: BTreeMap<ShardId, (Time, u64)>,
     /// The last load heard of, which outlasts a change of owner.
-    loads: BTreeMap<ShardId, Load>,
+    loads: BTreeMap<ShardId, u64>,
     /// Each shard's latest local migration, if nothing was wrong with it then.
     sound_migrations: BTreeMap<ShardId, MigrationStart>,
 }
@@ -96,7 +93,7 @@ impl Balance {
             let mut owned: BTreeMap<NodeId, Vec<ShardId>> = BTreeMap::new();
             for shard in ShardId::all(cx.view.settings.shards) {
                 let state = cx.heard[shard.index()].state.as_ref();
-                self.loads.extend(state.and_then(|it| Some((shard, it.load?))));
+                self.loads.extend(state.and_then(|it| Some((shard, it.load_per_s?))));
                 owned.entry(cx.placement(shard).owner).or_default().push(shard);
             }
             for (node, shards) in owned {
@@ -200,7 +197,7 @@ impl Balance {
                 .migration_target
                 .map_or(layout.owner(shard).index, |migration_target| migration_target.index);
             let burden = burdens.get_mut(usize::from(index))?;
-            burden.add(load);
+            burden.load += load;
             if let (Some(state), None) =
                 (&cx.heard[shard.index()].state, placement.migration_target)
             {
@@ -220,59 +217,38 @@ impl Balance {
 /// A worker's shards and their loads, counting migrations under way as done.
 #[derive(Clone, Default)]
 struct Burden {
-    load: Load,
+    load: u64,
     turns: Turns,
     /// The shards that are free to go.
-    shards: Vec<(ShardId, Load)>,
-}
-
-impl Burden {
-    fn add(&mut self, load: Load) {
-        self.load.units_per_s += load.units_per_s;
-        self.load.us_per_s += load.us_per_s;
-    }
-
-    fn remove(&mut self, shard: ShardId, load: Load) {
-        self.shards.retain(|(id, _)| *id != shard);
-        self.load.units_per_s -= load.units_per_s;
-        self.load.us_per_s -= load.us_per_s;
-    }
-
-    fn is_slowed(&self) -> bool {
-        self.turns >= Turns::Long && self.load.units_per_s >= MIN_QUEUED_UNITS
-    }
+    shards: Vec<(ShardId, u64)>,
 }
 
 /// The migration that most relieves the busiest worker that can be relieved: the shard and its migration target.
 /// A worker keeps its hottest shard, for that is the one whose pause most requests would feel.
 fn take_best_migration(burdens: &mut [Burden], threshold: u64) -> Option<(ShardId, u16)> {
-    // A worker with time to spare takes longer over each unit, so times mislead unless one has none.
-    let is_timed = burdens.iter().any(Burden::is_slowed);
-    let size = |load: Load| if is_timed { load.us_per_s } else { load.units_per_s };
-    let average = burdens.iter().map(|it| size(it.load)).sum::<u64>() as f64 / burdens.len() as f64;
+    let average = burdens.iter().map(|it| it.load).sum::<u64>() as f64 / burdens.len() as f64;
     let with_room = burdens.iter().enumerate().filter(|(_, it)| it.turns != Turns::Saturated);
-    let (to, quietest) =
-        with_room.map(|(index, it)| (index, size(it.load))).min_by_key(|it| it.1)?;
+    let (to, quietest) = with_room.map(|(index, it)| (index, it.load)).min_by_key(|it| it.1)?;
     let is_any_saturated = burdens.iter().any(|it| it.turns == Turns::Saturated);
     let best_of = |(from, burden): (usize, &Burden)| {
-        let whole = size(burden.load);
-        let hottest = burden.shards.iter().max_by_key(|(_, load)| load.units_per_s)?.0;
-        let peak_without = |load| (whole - size(load)).max(quietest + size(load));
+        let hottest = burden.shards.iter().max_by_key(|(_, load)| load)?.0;
+        let peak_without = |load: u64| (burden.load - load).max(quietest + load);
         let others = burden.shards.iter().filter(|(shard, _)| *shard != hottest);
         let &(shard, load) = others.min_by_key(|(_, load)| peak_without(*load))?;
+        let is_slowed = burden.turns >= Turns::Long && burden.load >= MIN_QUEUED_LOAD;
         let is_too_busy = match is_any_saturated {
             true => burden.turns == Turns::Saturated,
-            false => whole as f64 > average * TOLERANCE,
+            false => burden.load as f64 > average * TOLERANCE,
         };
-        let is_worthwhile = (burden.is_slowed() || burden.load.units_per_s > threshold)
+        let is_worthwhile = (is_slowed || burden.load > threshold)
             && is_too_busy
-            && (peak_without(load) as f64) < whole as f64 * (1.0 - MIN_RELIEF);
-        is_worthwhile.then_some((whole, from, shard, load))
+            && (peak_without(load) as f64) < burden.load as f64 * (1.0 - MIN_RELIEF);
+        is_worthwhile.then_some((burden.load, from, shard, load))
     };
-    let best = burdens.iter().enumerate().filter_map(best_of);
-    let (_, from, shard, load) = best.max_by_key(|it| it.0)?;
-    burdens[from].remove(shard, load);
-    burdens[to].add(load);
+    let (_, from, shard, load) = burdens.iter().enumerate().filter_map(best_of).max()?;
+    burdens[from].shards.retain(|(id, _)| *id != shard);
+    burdens[from].load -= load;
+    burdens[to].load += load;
     Some((shard, to as u16))
 }
 
@@ -282,11 +258,10 @@ mod tests {
 
     fn burdens(loads: &[&[u64]]) -> Vec<Burden> {
         let mut ids = (0..).map(ShardId);
-        let load = |units_per_s| Load { units_per_s, us_per_s: units_per_s / 4 };
         let burden = |loads: &&[u64]| Burden {
-            load: load(loads.iter().sum()),
+            load: loads.iter().sum(),
             turns: Turns::Short,
-            shards: loads.iter().map(|&units| (ids.next().unwrap(), load(units))).collect(),
+            shards: loads.iter().map(|&load| (ids.next().unwrap(), load)).collect(),
         };
         loads.iter().map(burden).collect()
     }
@@ -328,13 +303,12 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_worker_is_relieved_although_it_serves_no_more_than_the_rest() {
+    fn long_turns_alone_move_nothing_among_workers_with_even_loads() {
         let mut burdens = burdens(&[&[200_000; 8], &[200_000; 8]]);
-        burdens[1].turns = Turns::Long;
-        burdens[1].load.us_per_s *= 2;
-        burdens[1].shards.iter_mut().for_each(|(_, load)| load.us_per_s *= 2);
-        let shifts = std::iter::from_fn(|| take_best_migration(&mut burdens, u64::MAX));
-        assert_eq!(shifts.map(|(_, to)| to).collect::<Vec<_>>(), [0, 0]);
+        for turns in [Turns::Long, Turns::Saturated] {
+            burdens[1].turns = turns;
+            assert_eq!(take_best_migration(&mut burdens, u64::MAX), None);
+        }
     }
 
     #[test]
