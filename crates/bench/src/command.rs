@@ -27,6 +27,8 @@ use crate::workload::{Action, Workload};
 
 /// How far the fast cluster port is above the session port.
 const CLUSTER_PORT_OFFSET: u16 = 6;
+/// From this many on, threads share their connections through I/O threads.
+const MIN_SHARING_THREADS: u32 = 8;
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]
@@ -53,7 +55,7 @@ pub struct Args {
     /// Scale the workload's sessions, and its players with them
     #[arg(long, value_name = "N")]
     sessions: Option<NonZero<u32>>,
-    /// Threads that generate load [default: about a third of the cores, or nearly half with --client resp]
+    /// Threads that generate load [default: a quarter to a third of the cores, or nearly half with --client resp]
     #[arg(long, value_name = "T")]
     threads: Option<NonZero<u16>>,
     // At 7M operations a second on a quiet host, I/O threads cut reply p99 from 1,615 and 1,471 µs to
@@ -111,6 +113,26 @@ enum ClientKind {
     Resp,
     /// Token sessions over the Redis protocol, straight to the workers
     Cluster,
+}
+
+impl ClientKind {
+    /// A cluster on the same machine takes half the cores for its workers, and a tenth for its disks.
+    /// Filling all the rest raises the peak, but at a fixed rate it only delays replies (journal 832).
+    fn default_threads(self, cores: u32, is_peak: bool) -> u32 {
+        let at_peak = match self {
+            ClientKind::Reactor => (cores * 5 + 8) / 16,
+            ClientKind::Async | ClientKind::Cluster => (cores + 1) / 3,
+            // A gateway serves each connection on one thread, so fewer would leave some of its threads idle.
+            ClientKind::Resp => cores * 7 / 16,
+        };
+        match self {
+            // Their I/O threads need cores too.
+            ClientKind::Reactor | ClientKind::Cluster if !is_peak => {
+                at_peak.clamp(1, (cores / 4).max(MIN_SHARING_THREADS))
+            }
+            _ => at_peak.max(1),
+        }
+    }
 }
 
 #[derive(Debug, clap::Args)]
@@ -174,15 +196,10 @@ impl Args {
         );
         ensure!(!self.seconds.is_zero(), "--seconds must be more than 0");
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u32;
-        let default = match self.client {
-            // Its I/O threads need cores too.
-            ClientKind::Reactor => (cores * 5 + 8) / 16,
-            ClientKind::Async => (cores + 1) / 3,
-            // A gateway serves each connection on one thread, so fewer would leave some of its threads idle.
-            ClientKind::Resp => cores * 7 / 16,
-            ClientKind::Cluster => (cores + 1) / 3,
-        };
-        let threads = self.threads.map_or(default.max(1), |threads| threads.get().into());
+        let threads = self.threads.map_or_else(
+            || self.client.default_threads(cores, workload.rate == 0.0),
+            |threads| threads.get().into(),
+        );
         Ok(Settings {
             workload,
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
@@ -233,7 +250,8 @@ impl Args {
     }
 
     fn io_threads(&self, threads: u32) -> usize {
-        self.io_threads.unwrap_or(if threads >= 8 { threads.div_ceil(4) as usize } else { 0 })
+        let default = if threads >= MIN_SHARING_THREADS { threads / 4 } else { 0 };
+        self.io_threads.unwrap_or(default as usize)
     }
 
     /// For the Redis protocol. A lone server may be a gateway, which gives a connection only one thread.
