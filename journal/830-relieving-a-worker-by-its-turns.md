@@ -7,7 +7,7 @@ The runner is `trial/run.py`, in commits 6b23baa1 (with a tracer of turns) and 3
 
 ## Did a fix bring in a stall?
 
-**None was found.** That range adds three things to a worker's loop: a sum of its shards' memory in each report of states, a look at a channel for the trial write, and a call at each seal. None blocks, and the moves off full workers need `max_memory`.
+**None was found.** What that range adds to a worker's loop is small: sums of its shards' memory and keys in each report of states, a look at a channel for the trial write, a note of commits for the witness's thread, and a few checks for each write. None blocks, and the moves off full workers need `max_memory`.
 
 The tracer timed every turn of 379a4245. In two quiet runs with level workers, no turn took over 4 ms unless the host had stopped the core, and p99.9 was 2.4 and 3.5 ms.
 At the defaults, ordinary batches of requests were 80 to 90% of all the time in long turns. The fullest worker spent 48 to 85% of its time in turns of over 0.5 ms, the median worker 14 to 51%, and **nothing migrated,** since no worker could reach the threshold of 3,500,000.
@@ -22,7 +22,7 @@ So the tail is a queue at the fullest worker. Which worker that is, and how full
 | 1 | 3dcb6e1e: 15, 29 | 6 | 59, 73 | 6 |
 | 2 | 3dcb6e1e: 143, 299 | 11 | 340, 819 | 17 |
 
-The host was busy in all of these, and in four pairs of five the worse run is the one that lost more time. They do not rule out that the fixes made each operation a few percent dearer, which a nearly full worker would magnify.
+The host was busy in all of these, and the worse run of each pair is the one that lost more time. But that is 379a4245 in four pairs of five. So they do not rule out that the fixes made each operation a few percent dearer, which a nearly full worker would magnify.
 
 ## The options
 
@@ -31,7 +31,7 @@ The host was busy in all of these, and in four pairs of five the worse run is th
 | Above a load of 3,500,000, as it was | 7 s stolen | 0 | 26, 46 |
 | Above 1,000,000, with 8 generator threads | Quiet | 9, all in the warm-up | 1.6, 3.5 |
 | **By long turns, with counted loads** | 38 and 59 s stolen | 18, 26 | Overloaded |
-| By long turns, with timed loads (6684dc0c) | 10 to 56 s stolen | 17 to 79 | Overloaded |
+| By long turns, with timed loads (6684dc0c) | 10 to 56 s stolen | 14 to 79 | Overloaded |
 | The same, at the peak | Quiet | 37, of which 11 in the window | |
 | The same, with plain commands | 2 s stolen | 11, all in the warm-up | 2.7, 7.0 |
 

@@ -333,6 +333,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 802 | [What makes commits late on many machines](802-late-commits-on-many-machines.md) |
 | 810 | [A gateway that holds under a flood](810-a-flooded-gateway.md) |
 | 811 | [One queue in the gateway](811-one-queue-in-the-gateway.md) |
+| 830 | [Relieving a worker by its turns](830-relieving-a-worker-by-its-turns.md) |
+| 831 | [A profile-guided build](831-a-profile-guided-build.md) |
+| 832 | [Where an operation's time goes](832-where-an-operations-time-goes.md) |
 | 850 | [A new leader within the lease](850-a-leader-within-the-lease.md) |
 | 851 | [A late store is left at once](851-a-late-store-is-left-at-once.md) |
 | 852 | [What a short lease shortens](852-what-a-short-lease-shortens.md) |
