@@ -24,16 +24,18 @@ fn tell_mirrored(script: &mut Script, link: Link, worldline: u32, part: u32) {
     script.core.handle_received(script.now, link, &frame);
 }
 
+fn has_hastened(script: &Script) -> bool {
+    script.messages.iter().any(|(_, it)| matches!(it, ClientToWorker::Awaited(_, Version(4))))
+}
+
 #[test]
-fn a_session_with_an_unmarked_reply_hastens_its_commit_and_goes_on_once_its_part_is_mirrored() {
+fn a_session_asks_nothing_and_goes_on_once_it_is_told_that_its_part_is_mirrored() {
     let script = &mut Script::new();
     let (session, link) = session_in(script, 3, 1);
     script.submit(session, 1);
     tell_mirrored(script, link, 1, 2);
     assert!(script.sent().is_empty());
-    assert!(
-        script.messages.iter().any(|(_, it)| matches!(it, ClientToWorker::Awaited(_, Version(4))))
-    );
+    assert!(!has_hastened(script));
     tell_mirrored(script, link, 1, 3);
     assert_eq!(script.one_sent().request.shard, ShardId(1));
 }
@@ -62,4 +64,14 @@ fn what_was_mirrored_in_one_world_line_says_nothing_of_the_next() {
     assert!(script.sent().is_empty());
     tell_mirrored(script, link, 2, 2);
     script.one_sent();
+}
+
+#[test]
+fn a_session_that_another_client_answered_hastens_its_commit() {
+    let (script, (stranger, _)) = (&mut Script::new(), session_in(&mut Script::new(), 6, 1));
+    session_in(script, 3, 1);
+    script.submit(stranger, 1);
+    assert!(script.sent().is_empty() && has_hastened(script));
+    script.commit([4, 4, 4]);
+    assert_eq!(script.one_sent().request.shard, ShardId(1));
 }

@@ -160,10 +160,8 @@ impl Operation {
             requests.weigh(cx, now);
         }
         let (budget, view) = (&mut requests.budget, cx.view.as_ref().ok_or(NOT_SERVING)?);
-        let is_open = cx.is_open_for_work()
-            && cx.uplink.has_lease(*clocks)
-            && view.restore.is_none()
-            && self.has_possible_dependency(cx);
+        let is_open =
+            cx.may_answer(*clocks) && view.restore.is_none() && self.has_possible_dependency(cx);
         let (shard, tuning) =
             (cx.shards.get_mut(self.shard).ok_or(NOT_SERVING)?, &cx.config.tuning);
         let max_uncommitted_bytes = tuning.max_uncommitted_bytes;

@@ -101,6 +101,12 @@ impl Grants {
         }
     }
 
+    /// Whether links must space their batches.
+    #[inline]
+    pub fn has_gap(&self) -> bool {
+        !self.gap.is_zero()
+    }
+
     pub fn is_throttling(&self) -> bool {
         self.throttle.is_confirmed()
     }

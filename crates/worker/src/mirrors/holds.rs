@@ -1,15 +1,17 @@
-//! A session's reply waits here until its part is mirrored, and then leaves *marked*: it names no part, so
-//! the session's next request waits for nothing, wherever it is made.
+//! How a session learns that its last request is mirrored. Nobody asks: the owner either holds the reply, or
+//! tells its link later.
 //!
-//! A hold is only a delay. If the mirror is late, or the stream ends, the reply leaves as it was written.
-//! Its session then waits for a commit, or until this worker tells that link of the mirror. So no reply
-//! waits for a disk, and nobody asks anybody.
+//! A reply that is *held* leaves *marked* once its part is mirrored. It then names no part, so the session's
+//! next request waits for nothing, wherever it is made. A hold is only a delay. If the mirror is late, or the
+//! stream ends, the reply leaves as it was written. So no reply waits for a disk.
+//!
+//! After an unmarked reply, the link is *owed* word of the mirror. Its session waits for that, or for a commit.
 
 use std::collections::VecDeque;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{RanAt, Seq, Version, WorldLine};
-use tidemark_proto::{Hold, Link, Links, Mirrored, Reply};
+use tidemark_proto::{Hold, Link, Links, Mirrored, Reply, Request};
 
 use super::stream::is_safe;
 use crate::context::Context;
@@ -60,6 +62,14 @@ impl Holds {
     pub fn is_empty(&self) -> bool {
         self.replies.is_empty()
     }
+}
+
+/// A hold costs every reply a round trip, and telling costs that only to a request that follows at once. But a
+/// token's next request goes to another client, and where packets are scarce the word would take one more.
+#[inline]
+pub(crate) fn is_worth_holding(cx: &Context, link: Link, request: &Request) -> bool {
+    (request.token.is_some() || cx.links.is_gathered(link) || cx.grants.has_gap())
+        && cx.shards.get(request.shard).is_some_and(|shard| shard.stream.is_some())
 }
 
 /// What becomes of a reply that names this part. Its piece must have been published.
@@ -118,7 +128,8 @@ pub(crate) fn release(cx: &mut Context) {
 pub(crate) struct Owed(VecDeque<(Seq, Link)>);
 
 impl Owed {
-    fn add(&mut self, seq: Seq, link: Link) {
+    #[inline]
+    pub(super) fn add(&mut self, seq: Seq, link: Link) {
         if self.0.back() != Some(&(seq, link)) {
             self.0.push_back((seq, link));
         }

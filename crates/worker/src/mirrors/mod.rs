@@ -7,7 +7,7 @@
 //! | Part | What it does |
 //! | --- | --- |
 //! | [`stream`] | One shard's stream: the parts that replies name |
-//! | [`holds`] | Keeps sessions' replies until those are mirrored |
+//! | [`holds`] | Keeps sessions' replies until those are mirrored, or tells their links later |
 //! | [`feeder`] | Begins streams, feeds them, and takes their acknowledgements |
 //! | [`search`] | Chooses this worker's mirror, and notices when it fails |
 //! | [`host`] | Receives other workers' streams, and stops them |
@@ -23,6 +23,6 @@ mod search;
 mod stream;
 
 pub(crate) use self::feeder::Feeder;
-pub(crate) use self::holds::{Holds, judge, release};
+pub(crate) use self::holds::{Holds, is_worth_holding, judge, release};
 pub(crate) use self::host::MirrorHost;
 pub(crate) use self::stream::{ShardStream, may_step_follow};

@@ -2,7 +2,7 @@
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{MirrorStream, NodeId, Part, Position, RanAt, Seq, ShardId, Source, Version};
-use tidemark_proto::{Links, Mirrored, Mirroring, Outcome, Parts};
+use tidemark_proto::{Link, Links, Mirrored, Mirroring, Outcome, Parts};
 
 use super::holds::Owed;
 use crate::context::Context;
@@ -71,13 +71,23 @@ impl Shard {
     }
 
     /// Ends a `Streamed` reply. Only a read that asks for the last change names a sealed version.
+    /// The link that it is `owed_to` will be told when that part is mirrored.
     #[inline]
-    pub fn append_parts(&self, version: Version, out: &mut Vec<u8>) -> RanAt {
-        let (newest, stream) = self.newest_seq().zip(self.stream.as_ref()).expect("it is streamed");
+    pub fn append_parts(
+        &mut self,
+        version: Version,
+        owed_to: Option<Link>,
+        out: &mut Vec<u8>,
+    ) -> RanAt {
+        let (newest, stream) = self.newest_seq().zip(self.stream.as_mut()).expect("it is streamed");
         let ran = if version == newest.version { newest.part } else { Part::WHOLE };
-        let mirrored = Some(stream.mirrored()).filter(|it| it.version == version);
+        let (seq, mirrored) = (Seq { version, part: ran }, stream.mirrored());
+        if let Some(link) = owed_to.filter(|_| seq > mirrored) {
+            stream.owed.add(seq, link);
+        }
+        let mirrored = Some(mirrored).filter(|it| it.version == version);
         Parts { ran, mirrored: mirrored.map_or(Part::ANY, |it| it.part) }.append_to(out);
-        RanAt { shard: self.id, version, part: ran }
+        RanAt::new(self.id, seq)
     }
 
     /// Whether a repeat of a write that ran in `version` must wait. A receipt does not say in which

@@ -28,6 +28,7 @@ use super::backpressure::Logs;
 use super::budget::Budget;
 use super::context::{CHORES_EVERY, Context, Timer};
 use super::memory::{Usage, trim_watches};
+use super::mirrors;
 use super::run::Pending;
 use super::shard::Shard;
 
@@ -162,9 +163,9 @@ impl Requests {
         // A library has brought this token to the worker, where its application has no subscribers.
         let is_routed = request.token.is_some() && cx.links.is_looped(*link);
         let publisher = (!is_routed).then(|| pending.client.process());
-        let is_held = !(request.is_plain || request.asks_last_change)
-            && cx.shards.get(request.shard).is_some_and(|shard| shard.stream.is_some())
-            && self.in_order != Some(*link);
+        let is_followed =
+            !(request.is_plain || request.asks_last_change) && self.in_order != Some(*link);
+        let is_held = is_followed && mirrors::is_worth_holding(cx, *link, &request);
         let out = if is_held { &mut cx.holds.frames } else { cx.links.out(*link) };
         let (tuning, mut named) = (&cx.config.tuning, None);
         let applicant = Applicant {
@@ -237,7 +238,8 @@ impl Requests {
                     *version = if is_spared { Version(0) } else { shard.last_change(run) };
                 }
                 if let Outcome::Streamed(version) = outcome {
-                    named = Some((request.worldline, shard.append_parts(version, out)));
+                    let owed_to = (is_followed && !is_held).then_some(*link);
+                    named = Some((request.worldline, shard.append_parts(version, owed_to, out)));
                 }
                 shard.load_meter.add(hint.stages(), frame.commands.len() + out.len() - start);
                 if shard.versions.open() > cx.highest {

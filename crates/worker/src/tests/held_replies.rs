@@ -48,8 +48,11 @@ impl Owner {
         Owner { rig, mirror, stream }
     }
 
-    fn write(&mut self, ms: u64, number: u64, is_plain: bool) {
-        self.rig.has_token = false;
+    fn write(&mut self, ms: u64, number: u64) {
+        self.write_as(ms, number, false);
+    }
+
+    fn write_as(&mut self, ms: u64, number: u64, is_plain: bool) {
         let (frame, mut bytes) = (self.rig.request(number, "incr gold"), Vec::new());
         let request = RequestFrame::split(&frame).unwrap().0.decode();
         Request { is_plain, ..request }.encode(&mut bytes);
@@ -86,7 +89,7 @@ impl Owner {
 fn each_reply_leaves_marked_once_its_own_part_is_mirrored() {
     let mut owner = Owner::new();
     for number in 1..=3 {
-        owner.write(2, number, false);
+        owner.write(2, number);
         assert_eq!((owner.frames_fed(), owner.marks()), (1, vec![]));
     }
     owner.acknowledge(3, 1);
@@ -96,37 +99,42 @@ fn each_reply_leaves_marked_once_its_own_part_is_mirrored() {
 }
 
 #[test]
-fn a_plain_command_is_not_held() {
-    let mut owner = Owner::new();
-    owner.write(2, 1, false);
-    owner.write(2, 2, true);
-    assert_eq!(owner.marks(), [false]);
+fn a_request_with_no_token_is_answered_at_once_and_only_a_sessions_link_is_told_later() {
+    for is_plain in [false, true] {
+        let mut owner = Owner::new();
+        owner.rig.has_token = false;
+        owner.write_as(2, 1, is_plain);
+        assert_eq!(owner.marks(), [false]);
+        owner.acknowledge(3, 1);
+        let heard = owner.rig.heard();
+        assert_eq!(Mirrored::take(&mut Frames(&heard)).is_some(), !is_plain);
+    }
 }
 
 #[test]
 fn a_reply_leaves_unmarked_after_ten_milliseconds_and_nothing_is_held_until_the_mirror_answers() {
     let mut owner = Owner::new();
-    owner.write(2, 1, false);
+    owner.write(2, 1);
     assert_eq!(owner.marks(), []);
     owner.rig.worker.tick(at_ms(11));
     assert_eq!(owner.marks(), []);
     assert!(owner.rig.worker.next_deadline() <= Some(at_ms(12).time));
     owner.rig.worker.tick(at_ms(12));
     assert_eq!(owner.marks(), [false]);
-    owner.write(13, 2, false);
+    owner.write(13, 2);
     assert_eq!(owner.marks(), [false]);
 
     owner.acknowledge(14, 1);
     let told = Mirrored::take(&mut Frames(&owner.rig.heard())).expect("the link is told unasked");
     assert_eq!(told.through, owner.seq(1));
-    owner.write(14, 3, false);
+    owner.write(14, 3);
     assert_eq!(owner.marks(), []);
 }
 
 #[test]
 fn a_reply_leaves_unmarked_as_soon_as_its_stream_ends() {
     let mut owner = Owner::new();
-    owner.write(2, 1, false);
+    owner.write(2, 1);
     assert_eq!(owner.marks(), []);
     owner.rig.tell(owner.mirror, FromMirror::Ended(SHARD, owner.stream.number));
     assert_eq!(owner.marks(), [false]);
@@ -135,7 +143,7 @@ fn a_reply_leaves_unmarked_as_soon_as_its_stream_ends() {
 #[test]
 fn a_reply_is_not_marked_by_a_later_world_line_that_has_committed_the_same_version() {
     let mut owner = Owner::new();
-    owner.write(2, 1, false);
+    owner.write(2, 1);
     assert_eq!(owner.marks(), []);
     let (version, view) = (owner.seq(1).version, &mut owner.rig.view);
     let recovery = Recovery::new(view.frontier.cut.clone(), Now::default().wall);
