@@ -271,6 +271,16 @@ impl Links {
         }
     }
 
+    /// Lets an urgent link send one more batch, if it has as many in flight as it may.
+    pub fn allow_batch(&mut self, link: Link) {
+        if self.is_open(link) && self.slots[link.index()].owed.len() == MAX_URGENT_BATCHES_IN_FLIGHT
+        {
+            let owed = &mut self.slots[link.index()].owed;
+            let oldest = owed.pop_front().expect("it has several");
+            owed[0] += oldest;
+        }
+    }
+
     /// From now on it is written before the others, and a driver may read it before them.
     pub fn make_urgent(&mut self, link: Link) {
         self.slots[link.index()].is_urgent |= self.is_open(link);

@@ -1,7 +1,7 @@
 //! One link: its handshake, the frame that it is part way through, and what it could not send.
 
 use std::io;
-use std::io::ErrorKind::{InvalidData, UnexpectedEof, WouldBlock};
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, InvalidData, UnexpectedEof, WouldBlock};
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -223,7 +223,18 @@ impl Connection {
     /// Takes all of `out`, with one write if the socket has room.
     pub fn send(&mut self, out: &mut Vec<u8>) -> io::Result<()> {
         let is_clear = self.is_established() && self.preamble.is_empty() && self.backlog.is_empty();
-        let sent = if is_clear { write(&mut self.stream, &mut self.is_writable, out)? } else { 0 };
+        let sent =
+            if is_clear { write(&mut self.stream, &mut self.is_writable, out) } else { Ok(0) };
+        let is_reset = |error: &io::Error| matches!(error.kind(), BrokenPipe | ConnectionReset);
+        let sent = match sent {
+            // Its last words may be unread, and a dead owner's are what its mirror is for. The poll tells of
+            // the reset, and the link fails once they have been read.
+            Err(error) if is_reset(&error) && self.stream.tcp().is_some() => {
+                self.is_writable = false;
+                out.len()
+            }
+            sent => sent?,
+        };
         if self.backlog.len() + out.len() - sent > MAX_BACKLOG_BYTES {
             return Err(io::Error::new(InvalidData, "it has fallen too far behind in reading"));
         }

@@ -257,6 +257,21 @@ fn the_last_frames_before_a_hang_up_arrive_and_then_the_close() {
 }
 
 #[test]
+fn the_last_frames_before_a_reset_arrive_although_an_answer_could_not_be_written() {
+    let Pair { mut server, mut client, link, .. } = Pair::open();
+    client.links.out(link).extend(frame(1000));
+    client.hub.flush(&mut client.links);
+    drop(client);
+    // The first write draws the reset.
+    for _ in 0..3 {
+        server.links.out(server.accepted[0].0).extend(frame(1));
+        server.hub.flush(&mut server.links);
+    }
+    server.until(|server| !server.closed.is_empty());
+    assert_eq!(server.received, frame(1000));
+}
+
+#[test]
 fn an_index_is_not_reused_while_its_close_is_being_handled() {
     let Pair { server, mut client, address, link } = Pair::open();
     drop(server);

@@ -22,35 +22,47 @@ const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const MAX_DOUBLINGS: u32 = 6;
 /// The pause instead, while it has a mirror in its own zone.
 const LEISURELY_PAUSE: Duration = Duration::from_millis(500);
+const MAX_GATHERING: Duration = Duration::from_millis(1);
+const MAX_BUFFERED_BYTES: usize = 4 << 20;
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 
 pub(super) struct Peer {
     pub worker: WorkerId,
     pub member: Member,
     pub link: Link,
-    /// When each frame that it has yet to answer was made.
-    unanswered: VecDeque<Time>,
+    /// When each frame that it has yet to answer was made, and its length.
+    unanswered: VecDeque<(Time, usize)>,
+    unanswered_bytes: usize,
+    allowed_at: Time,
     waited: Duration,
     timeout: Duration,
 }
 
 impl Peer {
     /// Pieces count as requests, so those that wait for an answer leave together.
+    ///
+    /// But they leave within [`MAX_GATHERING`] while the mirror's kernel is likely to have room. If its worker
+    /// has stalled they are safe there, and here they would be lost with this machine.
     #[inline]
     pub fn send(&mut self, now: Time, records: &[u8], links: &mut Links) {
+        if now >= self.allowed_at + MAX_GATHERING && self.unanswered_bytes < MAX_BUFFERED_BYTES {
+            self.allowed_at = now;
+            links.allow_batch(self.link);
+        }
         Pieces(records).encode(links.request(self.link));
-        self.unanswered.push_back(now);
+        self.unanswered.push_back((now, records.len()));
+        self.unanswered_bytes += records.len();
     }
 
     #[inline]
     pub fn owes_since(&self) -> Option<Time> {
-        self.unanswered.front().copied()
+        self.unanswered.front().map(|&(at, _)| at)
     }
 
     #[inline]
     pub fn note_answer(&mut self, links: &mut Links) {
         links.note_replies(self.link, 1);
-        self.unanswered.pop_front();
+        self.unanswered_bytes -= self.unanswered.pop_front().map_or(0, |(_, bytes)| bytes);
         self.waited = Duration::ZERO;
     }
 
@@ -122,7 +134,16 @@ impl Search {
         cx.links.make_urgent(link);
         cx.links.send(link, &WorkerToWorker::JobsFor(view.cluster, member.incarnation));
         let (waited, timeout) = (Duration::ZERO, GREETING_TIMEOUT * (1 << self.rounds));
-        let peer = Peer { worker, member, link, unanswered: VecDeque::new(), waited, timeout };
+        let peer = Peer {
+            worker,
+            member,
+            link,
+            unanswered: VecDeque::new(),
+            unanswered_bytes: 0,
+            allowed_at: now,
+            waited,
+            timeout,
+        };
         self.greeted.insert(peer).send(now, &[], &mut cx.links);
         cx.tend_by(now + CHORES_EVERY);
     }

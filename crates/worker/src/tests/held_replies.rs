@@ -132,6 +132,23 @@ fn a_reply_leaves_unmarked_after_ten_milliseconds_and_nothing_is_held_until_the_
 }
 
 #[test]
+fn a_mirror_that_has_stalled_is_still_sent_its_pieces_once_a_millisecond() {
+    let (mut owner, mut numbers) = (Owner::new(), 1..);
+    let mut packets_in = |ms| {
+        let mut packets = 0;
+        for number in numbers.by_ref().take(20) {
+            owner.write(ms, number);
+            while let Some((link, out)) = owner.rig.worker.links().poll_output() {
+                packets += usize::from(link == owner.mirror);
+                out.clear();
+            }
+        }
+        packets
+    };
+    assert_eq!([2, 3, 4].map(&mut packets_in), [16, 1, 1]);
+}
+
+#[test]
 fn a_reply_leaves_unmarked_as_soon_as_its_stream_ends() {
     let mut owner = Owner::new();
     owner.write(2, 1);
