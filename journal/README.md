@@ -336,6 +336,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 830 | [Relieving a worker by its turns](830-relieving-a-worker-by-its-turns.md) |
 | 831 | [A profile-guided build](831-a-profile-guided-build.md) |
 | 832 | [Where an operation's time goes](832-where-an-operations-time-goes.md) |
+| 820 | [Hold a token's reply, and tell a native client](820-held-replies.md) |
+| 821 | [What a lost machine still took](821-what-a-lost-machine-still-took.md) |
 | 850 | [A new leader within the lease](850-a-leader-within-the-lease.md) |
 | 851 | [A late store is left at once](851-a-late-store-is-left-at-once.md) |
 | 852 | [What a short lease shortens](852-what-a-short-lease-shortens.md) |
