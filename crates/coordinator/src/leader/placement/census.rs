@@ -31,6 +31,8 @@ pub(super) struct Tally {
     pub is_going: bool,
     /// It has gone silent, and may yet come back before it counts as going.
     pub is_awaited: bool,
+    /// By its own word, its disk has stopped for now.
+    pub is_disk_stalled: bool,
     /// Gateways on other nodes cannot reach it, so its shards are to move away.
     pub is_unreachable: bool,
     /// One other node cannot reach it, so it is to have no shards while the rest have room.
@@ -106,6 +108,7 @@ impl Census {
                     .all(|it| cx.roster.silent_for(now, it) > cx.view.settings.grace());
             tally.is_unreachable =
                 workers.clone().any(|worker| complaints.is_unreachable(cx, worker));
+            tally.is_disk_stalled = cx.roster.workers_of(node).any(|it| it.is_disk_stalled);
             tally.is_avoided = complaints.is_avoided(node);
             tally.is_willing = !record.is_draining
                 && !tally.is_unreachable

@@ -124,7 +124,11 @@ impl CopyPlacer {
             }
         } else if moves.target_of(shard).is_none() {
             // A worker that is stopping may have been let go because of the copy that would retire.
-            let stays = |held: &&NodeId| cx.stays(now, cx.view.layout.worker_on(**held, shard));
+            // And a stalled disk holds what is committed only because nothing more can be.
+            let stays = |held: &&NodeId| {
+                cx.stays(now, cx.view.layout.worker_on(**held, shard))
+                    && (!census.get(**held).is_disk_stalled || planted("retire a stand-in"))
+            };
             // Under load a sound copy may always be a few blocks short of what is committed.
             let keeps_up = |it: &&CopyStatus| it.state == CopyState::Current && it.late_bytes == 0;
             let sound =

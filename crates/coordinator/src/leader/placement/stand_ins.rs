@@ -33,8 +33,8 @@ pub(super) struct StandIns {
 impl StandIns {
     pub fn review(&mut self, cx: &mut Context, now: Time, census: &mut Census) {
         let earlier = std::mem::take(&mut self.needed_since);
-        let workers = cx.roster.workers.iter().filter(|(_, it)| it.is_disk_stalled);
-        let mut stalled: BTreeSet<_> = workers.map(|(worker, _)| worker.node).collect();
+        let nodes = cx.view.layout.nodes.keys().copied();
+        let mut stalled = BTreeSet::from_iter(nodes.filter(|&it| census.get(it).is_disk_stalled));
         // If most disks are slow, so would the new copy's be.
         if stalled.is_empty()
             || 2 * stalled.len() > cx.view.layout.nodes.len()

@@ -48,6 +48,24 @@ fn commits_go_on_while_two_disks_of_a_shard_are_stalled() {
     guards_in_some_seed("wait for stalled disks", commit_past_two_disks);
 }
 
+/// Its refill takes a while, during which the stalled copies still hold all that is committed.
+#[test]
+fn a_stand_in_is_not_retired_as_a_spare_while_the_disks_are_stalled() {
+    guards_in_some_seed("retire a stand-in", |seed| {
+        let world = &mut six_nodes(seed);
+        let copies = status(world).shards[11].placement.copies.clone();
+        stall(world, copies[..2].iter().map(|node| Host::from(node.0)));
+        for _ in 0..250 {
+            play(world, 10);
+            let retiring = status(world).shards[11].placement.retiring;
+            if retiring.is_some_and(|node| !copies.contains(&node)) {
+                return Err("the stand-in is retiring".into());
+            }
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn no_copy_is_added_for_one_stalled_disk_or_if_all_stall_together() {
     for (seed, hosts) in (0..4).flat_map(|seed| [(seed, 5..6), (seed, 0..6)]) {
