@@ -222,7 +222,8 @@ impl HopAdvice {
                 Stage::Resting { periods_left }
             }
             Stage::TwoHops { rate, .. } if !has_halved(rate) => {
-                if !(self.sized_for / 4..self.sized_for * 2).contains(&clients) {
+                // An overloaded worker had heard from only some of its clients in a period.
+                if !(self.sized_for / 4..self.sized_for).contains(&clients) {
                     self.sized_for = clients;
                 }
                 Stage::TwoHops { periods: 0, rate }
@@ -294,10 +295,10 @@ mod tests {
     }
 
     #[test]
-    fn groups_grow_with_the_clients_but_do_not_follow_small_changes() {
+    fn groups_grow_with_the_clients_and_do_not_shrink_at_a_small_fall() {
         let clients = |period| if period < 10 { 130 } else { 570 + period % 2 * 100 };
         let mut sizes = advise(50, |period, _| Traffic { clients: clients(period), ..THIN });
         sizes.dedup();
-        assert_eq!(sizes, [None, Some(8), Some(16)]);
+        assert_eq!(sizes, [None, Some(8), Some(16), Some(32)]);
     }
 }

@@ -3,6 +3,8 @@
 //! An envelope is a frame whose body is a channel's number and a payload. A forwarder changes the
 //! number and never reads the payload, so nothing in one channel can be taken for another's.
 
+use std::time::Duration;
+
 use tidemark_dpr::Incarnation;
 
 use crate::Trust;
@@ -35,7 +37,8 @@ pub(super) enum Envelope<'a> {
     /// Each end says it once. The number is then free.
     Close,
     Ping,
-    Pong,
+    /// With the gap between its sender's rounds.
+    Pong(Duration),
 }
 
 impl<'a> Envelope<'a> {
@@ -59,7 +62,7 @@ impl<'a> Envelope<'a> {
             Envelope::Credit(bytes) => put(6, &(bytes as u64).to_le_bytes()),
             Envelope::Close => put(7, &[]),
             Envelope::Ping => put(8, &[]),
-            Envelope::Pong => put(9, &[]),
+            Envelope::Pong(gap) => put(9, &(gap.as_micros() as u32).to_le_bytes()),
         }
     }
 
@@ -81,7 +84,9 @@ impl<'a> Envelope<'a> {
             (6, bytes) => Envelope::Credit(u64::from_le_bytes(bytes.try_into().ok()?) as usize),
             (7, []) => Envelope::Close,
             (8, []) => Envelope::Ping,
-            (9, []) => Envelope::Pong,
+            (9, gap_us) => Envelope::Pong(Duration::from_micros(
+                u32::from_le_bytes(gap_us.try_into().ok()?).into(),
+            )),
             _ => return None,
         };
         Some((u16::from_le_bytes([low, high]), envelope))

@@ -206,8 +206,14 @@ impl Channels {
                 }
             }
             (Envelope::Close, _) => self.handle_close(place, links)?,
-            (Envelope::Ping, _) => trunk.put(0, Envelope::Pong, &mut self.rounds, links),
-            (Envelope::Pong, _) => trunk.pinged_at = None,
+            (Envelope::Ping, _) => {
+                let pong = Envelope::Pong(self.rounds.gap());
+                trunk.put(0, pong, &mut self.rounds, links);
+            }
+            (Envelope::Pong(gap), _) if trunk.pinged_at.is_some() => {
+                trunk.pinged_at = None;
+                self.rounds.follow(gap);
+            }
             _ => return Err(Breach("sent an envelope out of turn")),
         }
         Ok(None)

@@ -2,6 +2,9 @@
 //!
 //! A write costs 5 µs on one network and ten times as much on another, so no fixed interval suits
 //! both. The gap after a round is a multiple of the time that rounds take to write.
+//!
+//! A client may have few trunks, and so cheap rounds, while its entries read from many like it. So it also
+//! writes no more often than they say that they do.
 
 use std::time::Duration;
 
@@ -20,12 +23,14 @@ pub(super) struct Rounds {
     /// Writing takes about one part in so many of the loop's time.
     parts: u32,
     gap: Duration,
+    /// The mean of the gaps that entries have lately given.
+    entries_gap: Duration,
     due: Time,
 }
 
 impl Rounds {
     pub fn new(parts: u32) -> Rounds {
-        Rounds { waiting: Vec::new(), parts, gap: MIN_GAP, due: Time(0) }
+        Rounds { waiting: Vec::new(), parts, gap: MIN_GAP, entries_gap: MIN_GAP, due: Time(0) }
     }
 
     #[inline]
@@ -39,6 +44,14 @@ impl Rounds {
             let wanted = (time * self.parts).clamp(MIN_GAP, MAX_GAP);
             self.gap = (self.gap * (SMOOTHING - 1) + wanted) / SMOOTHING;
         }
-        self.due = now + self.gap;
+        self.due = now + self.gap.max(self.entries_gap);
+    }
+
+    pub fn gap(&self) -> Duration {
+        self.gap
+    }
+
+    pub fn follow(&mut self, entrys_gap: Duration) {
+        self.entries_gap = (self.entries_gap * 3 + entrys_gap.min(MAX_GAP)) / 4;
     }
 }

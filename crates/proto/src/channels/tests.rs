@@ -349,3 +349,23 @@ fn rounds_grow_further_apart_where_writes_are_dear() {
         assert!(gap.abs_diff(Duration::from_millis(gap_ms)) < Duration::from_micros(10));
     }
 }
+
+#[test]
+fn a_client_with_one_trunk_writes_no_more_often_than_its_entry() {
+    let mut net = Net::forwarding();
+    let (near, _) = net.connect(FORWARDER, OWNERS[0]);
+    let dear = Some(Duration::from_millis(9));
+    (0..200).for_each(|_| net.hosts[FORWARDER].channels.rounds.begin(net.now, dear));
+    for _ in 0..20 {
+        let Host { channels, links, .. } = &mut net.hosts[CLIENT];
+        channels.ping(net.now, channels.trunk_to(address(FORWARDER)).unwrap(), links);
+        (0..2).for_each(|_| net.settle());
+    }
+    let before = net.hosts[CLIENT].writes;
+    for _ in 0..200 {
+        net.now = net.now + Duration::from_millis(1);
+        net.write(CLIENT, near, &frame(0, 1));
+        net.turn(CLIENT);
+    }
+    assert_eq!(net.hosts[CLIENT].writes - before, 10);
+}
