@@ -342,6 +342,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 851 | [A late store is left at once](851-a-late-store-is-left-at-once.md) |
 | 852 | [What a short lease shortens](852-what-a-short-lease-shortens.md) |
 | 860 | [Queues stay at the client](860-queues-stay-at-the-client.md) |
+| 870 | [One channel layer](870-one-channel-layer.md) |
+| 871 | [Two hops](871-two-hops.md) |
 
 ## Bugs
 
