@@ -227,6 +227,17 @@ impl Changes {
         })
     }
 
+    /// For the key of the last effect, which that has made. So its undo deletes it, and needs no more.
+    /// Returns how many bytes it has logged.
+    #[inline(always)]
+    pub(crate) fn add_cell(&mut self, keyspace: &mut Keyspace, at: Located, cell: Effect) -> usize {
+        let (start, weight) = (self.redo.len(), keyspace.extra_weight);
+        self.writer.write_for_same_key(&mut self.redo, cell);
+        keyspace.apply(at, cell, &mut Forgotten);
+        self.effects += 1 + keyspace.extra_weight - weight;
+        self.redo.len() - start
+    }
+
     /// As [`Keyspace::fill_zset`], and returns how many bytes it has logged.
     pub(crate) fn fill_zset(
         &mut self,

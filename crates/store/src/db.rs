@@ -414,12 +414,33 @@ impl<'s> Db<'s> {
         if self.exists(key) { self.write(key, Effect::Delete) } else { Ok(()) }
     }
 
-    /// Gives a collection another name, in place of any key that has it.
+    /// Gives a value another name, in place of any key that has it.
     pub fn rename(&mut self, from: Key, to: Key) -> Result<(), Refusal> {
         self.delete(to)?;
         self.rename_loans(from, to)?;
-        self.charge(2 * cost::REORDER + to.name.len())?;
+        let copied = self.entry(from).filter(|it| it.collection().is_none());
+        self.charge(2 * cost::REORDER + to.name.len() + copied.map_or(0, Entry::memory_bytes))?;
         self.write(from, Effect::Rename(to.name))
+    }
+
+    /// Makes an absent key a hash, set, list or stream of these cells, faster than writing each would.
+    pub fn fill<'e>(
+        &mut self,
+        key: Key,
+        kind: Kind,
+        cells: impl Iterator<Item = Effect<'e>>,
+    ) -> Result<(), Refusal> {
+        let mut cells = cells.peekable();
+        if cells.peek().is_some() {
+            self.write(key, Effect::Open(kind))?;
+        }
+        let extra = if kind == Kind::Stream { cost::REORDER } else { 0 };
+        let at = self.keyspace.locate(key);
+        cells.try_for_each(|cell| {
+            self.keyspace.unpaid_work = 0;
+            let bytes = self.changes.add_cell(self.keyspace, at, cell);
+            self.charge(cost::EFFECT + extra + self.keyspace.unpaid_work + 3 * bytes)
+        })
     }
 
     /// Makes an absent key a sorted set of these members, which are in order. That takes a fraction of

@@ -42,7 +42,7 @@ pub trait Past {
 
 pub enum Displaced {
     Entry(Entry),
-    /// A collection's old name, which is at this place among the renames.
+    /// A key's old name, which is at this place among the renames.
     Name(Renames),
     /// A part of the stream at this key.
     Cells(Box<[u8]>, Box<Cells>),
@@ -272,7 +272,7 @@ impl Keyspace {
                 self.delete(self.locate(key), past);
                 self.adopt(key.hash, entry);
             }
-            Displaced::Name(place) => self.undo_rename(place.get(), past),
+            Displaced::Name(place) => self.undo_rename(place.get()),
         }
     }
 

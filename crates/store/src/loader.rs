@@ -109,13 +109,11 @@ impl Loader {
             self.apply(&effects[std::mem::replace(&mut start, end)..end]).ok()?;
             let (key, keyspace) = (self.keyspace.table().key(&name), &mut self.keyspace);
             match crossing {
-                Crossing::Out(sender) => {
-                    sender.send(keyspace.take_whole(key, &mut Forgotten)).ok()?
-                }
+                Crossing::Out(sender) => sender.send(keyspace.take_whole(key)).ok()?,
                 Crossing::In(receiver) => {
                     keyspace.apply(keyspace.locate(key), Effect::Delete, &mut Forgotten);
                     let entry = receiver.recv().ok()?;
-                    entry.into_iter().for_each(|it| keyspace.put_whole(key, it, &mut Forgotten));
+                    entry.into_iter().for_each(|it| keyspace.put_whole(key, it));
                 }
             }
         }

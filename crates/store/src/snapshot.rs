@@ -9,7 +9,7 @@
 //!   cannot miss a cell that stays put.
 //!
 //! A rename gives its new key what its old key holds at that point of the replay. So from a rename on, the
-//! walk leaves out both names, whose later history the redo has. If it has not yet written the collection, it
+//! walk leaves out both names, whose later history the redo has. If it has not yet written the value, it
 //! follows that from name to name, and writes it last of all under the name that it had at first.
 //!
 //! A snapshot ends, because every walk is in an order that no write can change: keys, fields and
@@ -58,7 +58,7 @@ struct Reached {
 struct Renamed {
     /// Their old names and their new ones.
     left_out: BTreeSet<Box<[u8]>>,
-    /// The collections that are still to be written, by their present names.
+    /// The values that are still to be written, by their present names.
     owed: BTreeMap<Box<[u8]>, Reached>,
 }
 
@@ -149,7 +149,7 @@ impl SnapshotCursor {
     }
 }
 
-/// Writes more of a collection that has been reached, if it is still there. Returns whether that was all.
+/// Writes more of a value that has been reached, if it is still there. Returns whether that was all.
 fn write_more(
     name: &[u8],
     progress: &mut Option<Progress>,
@@ -208,30 +208,20 @@ impl<'a> ExportedKey<'a> {
     /// Appends whole effects until the key is complete, and returns true, or until `out` holds at
     /// least `full_bytes`.
     pub fn write(&mut self, out: &mut Vec<u8>, full_bytes: usize) -> bool {
-        in_database(self.database, out, |out| match Effect::recreating(self.entry) {
-            Some(whole) => {
-                Writer::default().write(out, self.entry.key(), whole);
-                true
-            }
-            None => self.progress.write(self.entry.key(), self.entry, out, full_bytes),
-        })
+        let (entry, progress) = (self.entry, &mut self.progress);
+        in_database(self.database, out, |out| progress.write(entry.key(), entry, out, full_bytes))
     }
 }
 
-/// Emits all the effects that make an absent key hold what `entry` does.
+/// Emits a collection's cells, or else the one effect that recreates the entry.
 pub(crate) fn describe(entry: &Entry, mut emit: impl FnMut(Effect)) {
     let Some(collection) = entry.collection() else {
         return emit(Effect::recreating(entry).expect("it is not a collection"));
     };
-    emit(Effect::Open(collection.kind()));
-    history(collection).into_iter().for_each(&mut emit);
     start(entry).advance(collection, |effect| {
         emit(effect);
         true
     });
-    if let Some(deadline) = entry.deadline() {
-        emit(Effect::Expire(Some(deadline)));
-    }
 }
 
 /// What a collection remembers besides its cells.
@@ -270,8 +260,10 @@ fn min_run_bytes(name: &[u8]) -> usize {
 impl Progress {
     /// Writes a run of cells under this name, until `out` reaches `end`. Returns whether none are left.
     fn write(&mut self, name: &[u8], entry: &Entry, out: &mut Vec<u8>, end: usize) -> bool {
-        // Otherwise the key was deleted and made again, so the redo has all of it.
-        let Some(collection) = entry.collection() else { return true };
+        let Some(collection) = entry.collection() else {
+            describe(entry, |whole| Writer::default().write(out, name, whole));
+            return true;
+        };
         let (mut writer, start) = (Writer::default(), out.len());
         writer.write(out, name, Effect::Open(collection.kind()));
         let opened = out.len();

@@ -10,6 +10,8 @@
 //! | `01nnnnnn nnnnnnnn` | n + 1 zeros |
 //! | `1vvvvvnn` | n + 1 that hold v + 1 |
 
+use std::ops::Range;
+
 use tidemark_command::{Args, Keys};
 
 use super::strings::splice;
@@ -43,6 +45,7 @@ const MAX_SPARSE_VALUE: u8 = 32;
 const STALE: u8 = 0x80;
 /// The work of a pass over every register.
 const PASS_WORK: usize = REGISTERS;
+const ESTIMATE_WORK: usize = 3000;
 
 const CORRUPT: Fail = fail("INVALIDOBJ Corrupted HLL object detected");
 
@@ -72,18 +75,22 @@ impl<'a> Sketch<'a> {
         }
     }
 
-    /// Raises each register to at least this sketch's.
-    fn merge_into(self, db: &Db, registers: &mut Registers) -> Result<(), Fail> {
-        db.charge(PASS_WORK)?;
-        let (mut runs, mut rest) = match self {
-            Sketch::Sparse(runs) => (runs, &mut registers[..]),
+    /// Shows each run of equal registers, as their value and their places.
+    #[inline(always)]
+    fn for_each_run(self, mut visit: impl FnMut(u8, Range<usize>)) -> Result<(), Fail> {
+        let mut runs = match self {
+            Sketch::Sparse(runs) => runs,
             Sketch::Dense(packed) => {
-                for (four, &three) in registers.chunks_mut(4).zip(packed.as_chunks().0) {
-                    four.iter_mut().zip(unpack(three)).for_each(|(old, new)| *old = new.max(*old));
+                for (&three, first) in packed.as_chunks().0.iter().zip((0..).step_by(4)) {
+                    unpack(three)
+                        .into_iter()
+                        .zip(first..)
+                        .for_each(|(it, at)| visit(it, at..at + 1));
                 }
                 return Ok(());
             }
         };
+        let mut start = 0;
         while let Some(&first) = runs.split_off_first() {
             let (value, extra) = match first >> 6 {
                 0 => (0, usize::from(first)),
@@ -94,10 +101,51 @@ impl<'a> Sketch<'a> {
                 ),
                 _ => ((first >> 2 & 0x1f) + 1, usize::from(first & 3)),
             };
-            let run = rest.split_off_mut(..=extra).ok_or(CORRUPT)?;
-            run.iter_mut().for_each(|old| *old = value.max(*old));
+            let end = Some(start + extra + 1).filter(|&end| end <= REGISTERS).ok_or(CORRUPT)?;
+            visit(value, std::mem::replace(&mut start, end)..end);
         }
-        if rest.is_empty() { Ok(()) } else { Err(CORRUPT) }
+        if start == REGISTERS { Ok(()) } else { Err(CORRUPT) }
+    }
+
+    fn pass_work(self) -> usize {
+        match self {
+            Sketch::Sparse(runs) => 4 * runs.len().min(2 * REGISTERS),
+            Sketch::Dense(_) => PASS_WORK,
+        }
+    }
+
+    /// Raises each register to at least this sketch's.
+    fn merge_into(self, db: &Db, registers: &mut Registers) -> Result<(), Fail> {
+        db.charge(self.pass_work())?;
+        let has_zeros_to_skip = matches!(self, Sketch::Sparse(_));
+        self.for_each_run(|value, run| {
+            if value > 0 || !has_zeros_to_skip {
+                registers[run].iter_mut().for_each(|old| *old = value.max(*old));
+            }
+        })
+    }
+
+    fn histogram(self, db: &Db) -> Result<Histogram, Fail> {
+        db.charge(self.pass_work())?;
+        let mut histogram = Histogram::default();
+        self.for_each_run(|value, run| histogram.add(value, run))?;
+        Ok(histogram)
+    }
+}
+
+/// How many registers have each value. Neighbours count in different rows, so none waits for the last.
+struct Histogram([[u32; 64]; 4]);
+
+impl Default for Histogram {
+    fn default() -> Self {
+        Histogram([[0; 64]; 4])
+    }
+}
+
+impl Histogram {
+    #[inline(always)]
+    fn add(&mut self, value: u8, run: Range<usize>) {
+        self.0[run.start % 4][usize::from(value) % 64] += run.len() as u32;
     }
 }
 
@@ -120,7 +168,11 @@ fn encode(registers: &Registers, is_dense: bool) -> Vec<u8> {
         out.extend(registers.as_chunks().0.iter().flat_map(|&four| pack(four)));
         return out;
     }
-    for run in registers.chunk_by(|a, b| a == b) {
+    let mut rest = &registers[..];
+    while let Some(&value) = rest.first() {
+        let known = 32 * rest.as_chunks().0.iter().take_while(|&&it| it == [value; 32]).count();
+        let len = known + rest[known..].iter().take_while(|&&it| it == value).count();
+        let run = rest.split_off(..len).expect("it lies within");
         match (run[0], run.len() - 1) {
             (0, extra @ ..64) => out.push(extra as u8),
             (0, extra) => out.extend((0x4000 | extra as u16).to_be_bytes()),
@@ -148,10 +200,10 @@ fn place(element: &[u8]) -> (usize, u8) {
 }
 
 /// The improved estimator of Ertl, "New cardinality estimation algorithms for HyperLogLog sketches".
-fn estimate(registers: &Registers) -> i64 {
+fn estimate(Histogram(rows): &Histogram) -> i64 {
     const TOP: usize = 64 - INDEX_BITS as usize + 1;
-    let (mut counts, m) = ([0u32; 64], REGISTERS as f64);
-    registers.iter().for_each(|&value| counts[usize::from(value) % 64] += 1);
+    let counts: [u32; 64] = std::array::from_fn(|value| rows.iter().map(|row| row[value]).sum());
+    let m = REGISTERS as f64;
     let share = |value: usize| f64::from(counts[value]) / m;
     // Both series have converged in a double well before this many terms.
     let powers = |x: f64, next: fn(f64) -> f64| {
@@ -171,6 +223,7 @@ fn pfadd(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     if let Some(Sketch::Dense(_)) = sketch {
         return Ok(out.int(add_to_dense(db, key, args)?));
     }
+    db.charge(PASS_WORK / 16)?;
     let (mut registers, mut has_changed) = ([0; REGISTERS], sketch.is_none());
     sketch.map_or(Ok(()), |sketch| sketch.merge_into(db, &mut registers))?;
     for (index, value) in args.map(place) {
@@ -214,8 +267,16 @@ fn union(db: &mut Db, names: Args) -> Result<(Registers, bool), Fail> {
 }
 
 fn pfcount(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
-    db.charge(2 * PASS_WORK)?;
-    Ok(out.int(estimate(&union(db, args)?.0)))
+    db.charge(ESTIMATE_WORK)?;
+    if args.len() == 1 {
+        let key = db.key(args.clone().bytes());
+        let histogram = Sketch::at(db, key)?.map(|sketch| sketch.histogram(db)).transpose()?;
+        return Ok(out.int(histogram.as_ref().map_or(0, estimate)));
+    }
+    db.charge(PASS_WORK)?;
+    let (mut histogram, (registers, _)) = (Histogram::default(), union(db, args)?);
+    registers.iter().enumerate().for_each(|(at, &value)| histogram.add(value, at..at + 1));
+    Ok(out.int(estimate(&histogram)))
 }
 
 fn pfmerge(db: &mut Db, args: Args, out: &mut Out) -> Outcome {

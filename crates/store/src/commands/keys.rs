@@ -96,14 +96,11 @@ fn kind(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
 /// Returns whether the key moved.
 fn rename(db: &mut Db, mut args: Args, replace: bool) -> Result<bool, Fail> {
     let (from, to) = (db.key(args.bytes()), db.key(args.bytes()));
-    let is_collection = db.entry(from).ok_or(NO_SUCH_KEY)?.collection().is_some();
+    db.entry(from).ok_or(NO_SUCH_KEY)?;
     if from.name == to.name || (!replace && db.exists(to)) {
         return Ok(false);
     }
-    db.within_memory(|db| match is_collection {
-        true => Ok(db.rename(from, to).map(|()| true)?),
-        false => Ok(duplicate(db, from, to, true)? && db.delete(from)?),
-    })
+    Ok(db.within_memory(|db| db.rename(from, to)).map(|()| true)?)
 }
 
 fn copy(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
@@ -136,26 +133,35 @@ fn duplicate(db: &mut Db, from: Key, to: Key, replace: bool) -> Result<bool, Fai
     let Some(entry) = db.entry(from).filter(|_| replace || !db.exists(to)) else {
         return Ok(false);
     };
-    let cells = entry.collection().map_or(0, Collection::len);
-    if let Some(Collection::Zset(zset)) = entry.collection() {
-        let (items, was_large) = (zsets::copy(db, zset, 0..cells, cost::FILL)?, zset.was_large);
-        let rest = [
-            was_large.then_some(Effect::WasLarge(true)),
-            entry.deadline().map(|at| Effect::Expire(Some(at))),
-        ];
-        db.delete(to)?;
-        db.fill_zset(to, items)?;
-        rest.into_iter().flatten().try_for_each(|effect| db.write(to, effect))?;
-        return Ok(true);
+    let (kind, deadline) = (entry.kind(), entry.deadline());
+    match entry.collection() {
+        Some(Collection::Zset(zset)) => {
+            let items = zsets::copy(db, zset, 0..zset.len(), cost::FILL)?;
+            let was_large = zset.was_large;
+            db.delete(to)?;
+            db.fill_zset(to, items)?;
+            if was_large {
+                db.write(to, Effect::WasLarge(true))?;
+            }
+        }
+        collection => {
+            let cells = collection.map_or(0, Collection::len);
+            db.expect_work(cells * cost::WRITE + entry.memory_bytes())?;
+            // Reading it out takes a buffer, and passes every slot of a table.
+            db.charge(entry.memory_bytes() / 2)?;
+            let (is_whole, mut effects, mut writer) =
+                (collection.is_none(), Vec::new(), Writer::default());
+            snapshot::describe(entry, |effect| writer.write(&mut effects, &[], effect));
+            db.delete(to)?;
+            let mut effects = Reader::new(&effects).map(|it| it.expect("just written").1);
+            if is_whole {
+                return Ok(effects.try_for_each(|whole| db.write(to, whole)).map(|()| true)?);
+            }
+            db.fill(to, kind, effects)?;
+        }
     }
-    db.expect_work(cells * cost::WRITE + entry.memory_bytes())?;
-    // Reading it out takes a buffer, and passes every slot of a table.
-    db.charge(entry.memory_bytes() / 2)?;
-    let (mut effects, mut writer) = (Vec::new(), Writer::default());
-    snapshot::describe(entry, |effect| writer.write(&mut effects, &[], effect));
-    db.delete(to)?;
-    for effect in Reader::new(&effects) {
-        db.write(to, effect.expect("just written").1)?;
+    if deadline.is_some() {
+        db.write(to, Effect::Expire(deadline))?;
     }
     Ok(true)
 }

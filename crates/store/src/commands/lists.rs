@@ -9,7 +9,7 @@ use super::args;
 use super::{
     Fail, Family, NO_SUCH_KEY, Out, Outcome, SYNTAX, fail, grow, put_back, read, write, wrong_arity,
 };
-use crate::data::{Index, Key, List, Scalar, Text};
+use crate::data::{Index, Key, Kind, List, Scalar, Text};
 use crate::db::{Db, is_mostly_removed};
 use crate::effect::Effect;
 use crate::limits::{Refusal, cost};
@@ -97,8 +97,17 @@ fn copies<'a>(
     db: &Db,
     cells: impl Iterator<Item = (Index, &'a [u8])>,
 ) -> Result<Vec<(Index, Text)>, Refusal> {
-    let paid = |element: &[u8]| db.charge(cost::VISIT + element.len());
-    cells.map(|(index, it)| paid(it).map(|()| (index, Text::new(it)))).collect()
+    cells.map(|(index, element)| Ok((index, db.copy_text(element)?))).collect()
+}
+
+/// Makes an absent key a list of these.
+pub fn fill<'e>(
+    db: &mut Db,
+    key: Key,
+    elements: impl Iterator<Item = &'e [u8]>,
+) -> Result<(), Refusal> {
+    let cells = elements.zip(0..).map(|(it, at)| Effect::Element(Index::new(at, 0), Some(it)));
+    db.fill(key, Kind::List, cells)
 }
 
 fn remove(db: &mut Db, key: Key, indexes: impl IntoIterator<Item = Index>) -> Result<(), Refusal> {
@@ -246,11 +255,7 @@ fn ltrim(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let removed_bytes = || outside().map(|(_, element)| element.len()).sum();
     if is_rebuilt && !db.must_spare_log(key, removed, kept_bytes, removed_bytes) {
         let cells = copies(db, list.range(kept))?;
-        db.rebuild(key, |db| {
-            cells.iter().zip(0..).try_for_each(|((_, element), at)| {
-                db.write(key, Effect::Element(Index::new(at, 0), Some(element.as_bytes())))
-            })
-        })?;
+        db.rebuild(key, |db| fill(db, key, cells.iter().map(|(_, it)| it.as_bytes())))?;
     } else {
         db.expect_work(removed * cost::WRITE)?;
         let indexes: Vec<_> = outside().map(|(index, _)| index).collect();

@@ -187,10 +187,6 @@ fn smove(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     Ok(out.int(present))
 }
 
-fn copies<'a>(db: &Db, members: impl Iterator<Item = &'a [u8]>) -> Result<Vec<Vec<u8>>, Refusal> {
-    members.map(|member| db.copy(member)).collect()
-}
-
 /// An intersection or a difference stops once it has `most` members.
 fn combine<'d>(db: &'d Db, keys: &[Key], op: Op, most: usize) -> Result<Vec<&'d [u8]>, Fail> {
     let sets: Result<Vec<_>, _> = keys.iter().map(|&key| db.fields(key, Kind::Set)).collect();
@@ -240,11 +236,10 @@ fn store(db: &mut Db, mut args: Args, out: &mut Out, op: Op) -> Outcome {
     let keys: Vec<_> = args.map(|name| db.key(name)).collect();
     let members = combine(db, &keys, op, usize::MAX)?;
     db.expect_work(members.len() * (cost::VISIT + cost::WRITE))?;
-    let members = copies(db, members.into_iter())?;
+    let members = members.into_iter().map(|it| db.copy_text(it)).collect::<Result<Vec<_>, _>>()?;
     db.delete(key)?;
-    for member in &members {
-        db.write(key, Effect::Field(Kind::Set, member, Some(PRESENT)))?;
-    }
+    let cells = members.iter().map(|it| Effect::Field(Kind::Set, it.as_bytes(), Some(PRESENT)));
+    db.fill(key, Kind::Set, cells)?;
     Ok(out.count(members.len()))
 }
 

@@ -5,9 +5,8 @@ use std::ops::Range;
 use tidemark_command::{Args, Keys};
 
 use super::{Fail, Family, Out, Outcome, SYNTAX, fail, grow, lists, read};
-use crate::data::{Collection, Entry, Index, Key, Kind, Scalar, Score, Text};
+use crate::data::{Collection, Entry, Key, Kind, Scalar, Score, Text};
 use crate::db::Db;
-use crate::effect::Effect;
 use crate::limits::cost;
 
 pub const FAMILY: Family = Family {
@@ -90,9 +89,7 @@ fn look_up(
 fn elements(db: &Db, key: Key, positions: Range<usize>) -> Result<Vec<Text>, Fail> {
     db.expect_work(positions.len() * cost::VISIT)?;
     let mut all = Vec::with_capacity(positions.len());
-    let mut add = |element: &[u8]| {
-        db.charge(cost::VISIT + element.len()).map(|()| all.push(Text::new(element)))
-    };
+    let mut add = |element: &[u8]| db.copy_text(element).map(|it| all.push(it));
     match db.entry(key).map(Entry::collection) {
         Some(Some(Collection::List(list))) => {
             let span = lists::span_of(db, list, positions);
@@ -199,9 +196,10 @@ fn sort(db: &mut Db, mut args: Args, out: &mut Out, may_store: bool) -> Outcome 
     };
     db.expect_work(results.len() * cost::WRITE)?;
     db.make_way(destination, destination.name == key.name && options.gets.is_empty())?;
-    for (result, index) in results.iter().zip(0..) {
-        let element = result.as_ref().map_or(&[][..], Text::as_bytes);
-        db.write(destination, Effect::Element(Index::new(index, 0), Some(element)))?;
-    }
+    lists::fill(
+        db,
+        destination,
+        results.iter().map(|it| it.as_ref().map_or(&[][..], Text::as_bytes)),
+    )?;
     Ok(out.count(results.len()))
 }

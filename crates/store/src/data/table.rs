@@ -21,6 +21,9 @@ use super::{Entry, Region, prefetch};
 const SEGMENT_ITEMS: usize = if cfg!(test) { 12 } else { 790 };
 /// How many buckets ahead a walk prefetches.
 const LOOK_AHEAD: usize = 16;
+/// A longer run of full buckets is searched by halves. A load or a copy makes runs of hundreds, since it
+/// fills each segment in order of tag.
+const LONG_RUN: usize = if cfg!(test) { 2 } else { 12 };
 
 static NO_NAME: [u8; 1] = [0];
 
@@ -174,7 +177,8 @@ impl<T: Bucket> Table<T> {
     pub fn find_by(&self, hash: u64, matches: impl Fn(&T) -> bool) -> Option<(Place, &T)> {
         let (index, tag) = (self.segment_of(hash), hash as u16);
         let segment = &self.segments[index];
-        let mut bucket = segment.home(tag);
+        let home = segment.home(tag);
+        let mut bucket = home;
         loop {
             let item = segment.buckets.get(bucket)?.as_ref()?;
             if item.tag() == tag && matches(item) {
@@ -184,6 +188,9 @@ impl<T: Bucket> Table<T> {
                 return None;
             }
             bucket += 1;
+            if bucket == home + LONG_RUN {
+                bucket = segment.skip_lower(bucket, tag);
+            }
         }
     }
 
@@ -473,6 +480,13 @@ impl<T: Bucket> Segment<T> {
         home(tag, self.homes as usize)
     }
 
+    /// The first bucket from this one on that has no lower tag. Those that have are all in one run.
+    #[cold]
+    fn skip_lower(&self, from: usize, tag: u16) -> usize {
+        let is_lower = |bucket: &Option<T>| bucket.as_ref().is_some_and(|item| item.tag() < tag);
+        from + self.buckets[from..].partition_point(is_lower)
+    }
+
     /// Empties the bucket where `tag` belongs, unless the segment is seven-eighths full or has no
     /// room after that bucket.
     #[inline]
@@ -482,7 +496,9 @@ impl<T: Bucket> Segment<T> {
         }
         let home = self.home(tag);
         let after = |bucket: &Option<T>| bucket.as_ref().is_none_or(|item| item.tag() > tag);
-        let bucket = home + self.buckets[home..].iter().position(after)?;
+        let is_near = self.buckets[home..].iter().take(LONG_RUN).any(after);
+        let from = if is_near { home } else { self.skip_lower(home, tag) };
+        let bucket = from + self.buckets[from..].iter().position(after)?;
         let hole = bucket + self.buckets[bucket..].iter().position(Option::is_none)?;
         self.buckets[bucket..=hole].rotate_right(1);
         Some(bucket)

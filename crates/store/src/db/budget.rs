@@ -8,7 +8,7 @@ use tidemark_command::args::{Decimal, float_work, parse_float};
 use tidemark_dpr::{WallTime, long_turn};
 
 use super::Db;
-use crate::data::Key;
+use crate::data::{Key, Text};
 use crate::limits::{CLEAN_UP_WORK, MAX_WORK, Refusal, cost};
 
 /// The limits are looked at after this much work, which also takes about as many bytes at most.
@@ -132,6 +132,13 @@ impl Db<'_> {
     pub fn copy(&self, bytes: &[u8]) -> Result<Vec<u8>, Refusal> {
         self.charge(cost::VISIT + bytes.len())?;
         Ok(bytes.to_vec())
+    }
+
+    /// The same, which allocates nothing for a short one.
+    #[inline]
+    pub fn copy_text(&self, bytes: &[u8]) -> Result<Text, Refusal> {
+        self.charge(cost::VISIT + bytes.len())?;
+        Ok(Text::new(bytes))
     }
 
     #[inline(always)]

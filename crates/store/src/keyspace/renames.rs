@@ -1,4 +1,4 @@
-//! Renaming a collection, which is the one effect that takes its value from the state that it meets.
+//! Renaming a key, which is the one effect that takes its value from the state that it meets.
 //!
 //! So a [snapshot](crate::snapshot) must know of each. They form a list, of which the keyspace holds only
 //! the end. A snapshot's cursor holds its own place in it, and what no cursor can reach is freed.
@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use tidemark_command::Database;
 
 use super::{Displaced, Keyspace, Located, Past};
+use crate::changes::Forgotten;
 use crate::data::{Entry, Key};
 use crate::effect::Effect;
 use crate::limits::cost;
@@ -67,50 +68,43 @@ impl Keyspace {
         let (from, to) = (from.key, self.table().key(to));
         self.weigh(WEIGHT + cost::reading(2 * to.name.len()));
         self.apply(self.locate(to), Effect::Delete, past);
-        let Some(entry) = self.take_whole(from, past) else { return };
-        let is_collection = entry.collection().is_some();
-        self.put_whole(to, entry, past);
-        if is_collection {
-            let place = std::mem::take(&mut self.renames);
-            place.0.get_or_init(|| Rename {
-                database: self.selected,
-                from: from.name.into(),
-                to: to.name.into(),
-                is_undone: false.into(),
-                next: Some(self.renames()),
-            });
-            past.keep(Displaced::Name(place));
-        }
+        let Some(entry) = self.take_whole(from) else { return };
+        self.put_whole(to, entry);
+        let place = std::mem::take(&mut self.renames);
+        place.0.get_or_init(|| Rename {
+            database: self.selected,
+            from: from.name.into(),
+            to: to.name.into(),
+            is_undone: false.into(),
+            next: Some(self.renames()),
+        });
+        past.keep(Displaced::Name(place));
     }
 
-    pub(super) fn undo_rename(&mut self, rename: &Rename, past: &mut impl Past) {
+    pub(super) fn undo_rename(&mut self, rename: &Rename) {
         let [from, to] = [&rename.from, &rename.to].map(|name| self.table().key(name));
         rename.is_undone.store(true, Ordering::Relaxed);
-        let entry = self.take_whole(to, past).expect("every later change has been undone");
-        self.put_whole(from, entry, past);
+        let entry = self.take_whole(to).expect("every later change has been undone");
+        self.put_whole(from, entry);
     }
 
-    /// The first half of a rename. Only a collection is renamed, but a replay may find anything there,
-    /// such as a small hash that it has packed. `past` hears only of those.
-    pub fn take_whole(&mut self, key: Key, past: &mut impl Past) -> Option<Entry> {
-        let at = self.locate(key);
-        let (place, entry) = (at.place?, self.table().item(at.place?));
-        if entry.collection().is_none() {
-            let copy = Entry::holding(0, &[], entry.timer(), entry.value());
-            self.apply(at, Effect::Delete, past);
-            return Some(copy);
-        }
+    /// The first half of a rename.
+    pub fn take_whole(&mut self, key: Key) -> Option<Entry> {
+        let (place, entry) = self.table().find(key)?;
+        let copy = entry.is_pooled().then(|| Entry::holding(0, &[], entry.timer(), entry.value()));
         self.observers.note_change(self.id_of(key));
-        let entry = self.entries.remove(place).expect("a collection is not pooled");
+        let entry = self.entries.remove(place).or(copy).expect("it is pooled or it is not");
         self.timers.change(key.hash, entry.timer(), None);
         self.note_departure(key.hash, &entry);
         Some(entry)
     }
 
-    /// The second half, for a key that is absent.
-    pub fn put_whole(&mut self, key: Key, entry: Entry, past: &mut impl Past) {
+    /// The second half, for a key that is absent. Only a collection lies apart from its name, so any
+    /// other value is copied.
+    pub fn put_whole(&mut self, key: Key, entry: Entry) {
         if let Some(whole) = Effect::recreating(&entry) {
-            return self.apply(self.locate(key), whole, past);
+            self.weigh(cost::reading(entry.memory_bytes()));
+            return self.apply(self.locate(key), whole, &mut Forgotten);
         }
         self.observers.note_change(self.id_of(key));
         self.adopt(key.hash, entry.renamed(key.tag(), key.name));

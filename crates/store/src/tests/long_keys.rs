@@ -88,9 +88,35 @@ fn a_page_or_a_limited_count_is_little_work() {
 #[test]
 fn a_rename_neither_reads_nor_logs_the_value() {
     let mut shard = filled();
+    shard.say("setrange text 100000 x");
+    shard.changes.seal();
+    assert!(measure(&mut shard, "rename text other").2 < 20);
     for key in ["l", "z", "s", "h"] {
         let (_, work, logged) = measure(&mut shard, &format!("rename {key} new"));
         assert!(work < 2000 && logged < 20, "{key}: {work}, {logged}");
+    }
+}
+
+#[test]
+fn bits_are_counted_and_found_in_long_strings_as_one_by_one() {
+    let (mut rng, mut shard) = (StdRng::seed_from_u64(0), Shard::new(0));
+    for round in 0..600 {
+        let mut bytes = vec![[0, 0xff][round % 2]; rng.random_range(1..2000)];
+        for _ in 0..[1, 3, 3000][round % 3] {
+            let at = rng.random_range(0..bytes.len());
+            bytes[at] = rng.random();
+        }
+        shard.execute(&super::encode(&[&b"set"[..], b"k", &bytes]));
+        let first = rng.random_range(0..8 * bytes.len());
+        let last = rng.random_range(first..8 * bytes.len());
+        let is_set = |bit: &usize| bytes[bit / 8] << (bit % 8) >= 0x80;
+        let count = (first..=last).filter(is_set).count();
+        assert_eq!(shard.say(&format!("bitcount k {first} {last} bit")), Reply::Int(count as i64));
+        for wanted in [false, true] {
+            let found = (first..=last).find(|bit| is_set(bit) == wanted).map_or(-1, |it| it as i64);
+            let line = format!("bitpos k {} {first} {last} bit", u8::from(wanted));
+            assert_eq!(shard.say(&line), Reply::Int(found));
+        }
     }
 }
 
@@ -113,6 +139,7 @@ fn a_snapshot_is_exact_through_renames_and_their_undoing() {
         "renamenx K K",
         "del K",
         "set K N",
+        "append K N",
         "pexpire K 9999N",
         "persist K",
         "rpush K N N N",

@@ -2,6 +2,7 @@
 
 mod fields;
 
+use std::array::from_fn;
 use std::ops::Range;
 
 use tidemark_command::args::Word;
@@ -103,6 +104,28 @@ fn split(bytes: &[u8], bits: Range<usize>) -> [(&[u8], u8); 3] {
     }
 }
 
+/// Not every processor counts a word's bits at once. So eight words are first added bit by bit, and
+/// only what that carries out is counted. This is the method of Harley and Seal, in four lanes.
+fn count_ones(blocks: &[[u8; 256]]) -> u32 {
+    type Lanes = [u64; 4];
+    let add = |sum: &mut Lanes, a: Lanes, b: Lanes| -> Lanes {
+        let carry = from_fn(|at| a[at] & b[at] | (a[at] ^ b[at]) & sum[at]);
+        *sum = from_fn(|at| sum[at] ^ a[at] ^ b[at]);
+        carry
+    };
+    let count = |lanes: Lanes| lanes.map(u64::count_ones).iter().sum::<u32>();
+    let ([mut ones, mut twos, mut fours], mut eights) = ([[0; 4]; 3], 0);
+    for block in blocks {
+        let word = |at: usize| u64::from_ne_bytes(block.as_chunks().0[at]);
+        let mut pair = |n: usize| {
+            add(&mut ones, from_fn(|at| word(8 * n + at)), from_fn(|at| word(8 * n + 4 + at)))
+        };
+        let (low, high) = (add(&mut twos, pair(0), pair(1)), add(&mut twos, pair(2), pair(3)));
+        eights += count(add(&mut fours, low, high));
+    }
+    8 * eights + 4 * count(fours) + 2 * count(twos) + count(ones)
+}
+
 fn bitcount(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let key = db.key(args.bytes());
     let Some(string) = db.string(key)? else { return Ok(out.int(0)) };
@@ -117,11 +140,10 @@ fn bitcount(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     }
     let counts_bits = args.len() > 0 && args.either([b"byte", b"bit"])?;
     let bits = selection(start, end, counts_bits, string.len());
-    db.charge(bits.len() / 16)?;
+    db.charge(cost::reading(bits.len() / 8))?;
     let ones = |(part, mask): (&[u8], u8)| {
-        let (words, rest) = part.as_chunks();
-        let in_words = words.iter().map(|&word| u64::from_ne_bytes(word).count_ones());
-        in_words.chain(rest.iter().map(|byte| (byte & mask).count_ones())).sum::<u32>()
+        let (blocks, rest) = part.as_chunks();
+        count_ones(blocks) + rest.iter().map(|byte| (byte & mask).count_ones()).sum::<u32>()
     };
     Ok(out.int(string.with_bytes(|bytes| split(bytes, bits).map(ones).iter().sum::<u32>())))
 }
@@ -142,13 +164,17 @@ fn bitpos(db: &mut Db, mut args: Args, out: &mut Out) -> Outcome {
     let end = end.map(super::args::int).transpose()?;
     let bits = selection(start, end.unwrap_or(-1), counts_bits, string.len());
     let found = string.with_bytes(|bytes| {
-        let parts = split(bytes, bits.clone());
+        let mut parts = split(bytes, bits.clone());
+        let is_head_wanted = parts[0].0.iter().any(|it| (it ^ flip) & parts[0].1 != 0);
+        let blocks = parts[1].0.as_chunks::<64>().0.iter();
+        let passed = 64 * blocks.take_while(|&&it| !is_head_wanted && it == [flip; 64]).count();
+        parts[1].0 = &parts[1].0[passed..];
         let wanted =
             parts.iter().flat_map(|&(part, mask)| part.iter().map(move |it| (it ^ flip) & mask));
-        wanted.zip(bits.start / 8..).find(|&(wanted, _)| wanted != 0)
+        wanted.zip(bits.start / 8 + passed..).find(|&(wanted, _)| wanted != 0)
     });
     let found = found.map(|(wanted, byte)| byte * 8 + wanted.leading_zeros() as usize);
-    db.charge((found.unwrap_or(bits.end) - bits.start) / 8)?;
+    db.charge(cost::reading((found.unwrap_or(bits.end) - bits.start) / 8))?;
     // With no end given, a string goes on in zeros.
     let beyond = (flip != 0 && end.is_none() && !bits.is_empty()).then_some(bits.end);
     Ok(out.int(found.or(beyond).map_or(-1, |bit| bit as i64)))

@@ -147,16 +147,18 @@ impl Zset {
         pay: Pay,
         mut visit: impl FnMut(&'a Scored) -> Result<(), E>,
     ) -> Result<(), E> {
-        const AT_ONCE: usize = if cfg!(test) { 5 } else { 1024 };
-        ranks.clone().step_by(AT_ONCE).try_for_each(|start| {
-            let mut result = Ok(());
-            self.visit(start..ranks.end.min(start + AT_ONCE), false, pay, |item| {
+        const MOST_AT_ONCE: usize = if cfg!(test) { 5 } else { 1024 };
+        // A visit cannot be cut short, so the first ones are small.
+        let (mut start, mut result) = (ranks.start, Ok(()));
+        while start < ranks.end && result.is_ok() {
+            let end = ranks.end.min(start + (start - ranks.start + 16).min(MOST_AT_ONCE));
+            self.visit(std::mem::replace(&mut start, end)..end, false, pay, |item| {
                 if result.is_ok() {
                     result = visit(item);
                 }
             });
-            result
-        })
+        }
+        result
     }
 
     /// See [`Table::spread`].
