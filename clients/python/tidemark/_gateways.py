@@ -23,6 +23,7 @@ MAX_REQUEST_BYTES = 64 << 20
 MAX_REQUEST_ARGUMENTS = 1 << 20
 
 DATABASES = range(16)
+_IMMUTABLE = frozenset([str, bytes, int, float])
 
 # A machine that has lost power breaks no connection. So a server that has owed a reply for this long
 # is sent a PING on another connection, and is silent if that is not answered in time either.
@@ -105,7 +106,7 @@ class Gateways:
         self._converters = Redis(connection_pool=ConnectionPool(**shape)).response_callbacks
         # A numbered database is on one shard, whatever its keys, and cluster ports have only 0.
         has_routes = direct and int(settings.get("db", 0)) == 0 and "path" not in settings
-        self.routes = Routes(self._encoder.encode) if has_routes else None
+        self.routes = Routes(self.encode) if has_routes else None
         self.count = len(urls)
         self.preferred = 0
         self.is_closed = False
@@ -140,13 +141,16 @@ class Gateways:
         connect_s = min(timeout_s, given.get("socket_connect_timeout") or math.inf)
         return {"socket_timeout": timeout_s, "socket_connect_timeout": connect_s}
 
+    def encode(self, arg: Any) -> bytes:
+        """redis-py tries every other type before text and integers, which are the usual ones."""
+        if type(arg) is str:
+            return arg.encode(self._encoder.encoding, self._encoder.encoding_errors)
+        encoded: bytes = b"%d" % arg if type(arg) is int else self._encoder.encode(arg)
+        return encoded
+
     def pack(self, *args: Any) -> bytes:
-        parts, encoder = [b"*%d\r\n" % len(args)], self._encoder
-        for arg in args:
-            # redis-py tries every other type before text, which is the usual one.
-            arg = arg.encode(encoder.encoding, encoder.encoding_errors) if type(arg) is str else encoder.encode(arg)
-            parts += (b"$%d\r\n" % len(arg), arg, b"\r\n")
-        return b"".join(parts)
+        parts = [b"$%d\r\n%b\r\n" % (len(it), it) for it in map(self.encode, args)]
+        return b"*%d\r\n%b" % (len(args), b"".join(parts))
 
     def convert(self, reply: Any, conversion: Conversion) -> Any:
         """Makes of a decoded reply what redis-py's method for the command would return."""
@@ -171,4 +175,6 @@ def copy_of(command: Command) -> Command:
     """The command with nothing in it that its caller could change afterwards."""
     if not command:
         raise exceptions.DataError("give a command's name")
+    if _IMMUTABLE.issuperset(map(type, command)):
+        return tuple(command)
     return tuple([bytes(a) if isinstance(a, (bytearray, memoryview)) else a for a in command])

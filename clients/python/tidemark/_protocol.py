@@ -95,6 +95,10 @@ class Progress(NamedTuple):
     last_result: tuple[Any] | None = None
     unfinished: Unfinished | None = None
 
+    def doubting(self, command: Command) -> "Progress":
+        """As `_replace(in_doubt=command)`, in a third of the time."""
+        return tuple.__new__(Progress, (*self[:3], command, *self[4:]))
+
 
 class Outcome(NamedTuple):
     """A command's reply or error, and the session as it will be once the caller has that."""
@@ -152,21 +156,29 @@ class SessionState:
         # A gateway would take it for the end of a repeat, and doubt it for ever.
         if isinstance(command[0], (str, bytes)) and command[0].upper() in ("EXEC", b"EXEC"):
             raise exceptions.ResponseError("a session runs only data commands")
-        slot = yield from self._route(command)
-        yield from self._renew()
+        # A generator costs a tenth of a call, so these run only if they have something to do.
+        slot = self._route(command)
+        if slot is not None and not self._worker:
+            yield from self._list_slots(slot)
+        if (now_s := time.monotonic()) >= self._used_at_s + RENEW_AFTER_S:
+            yield from self._renew()
+            now_s = time.monotonic()
+        self._used_at_s = now_s
         packed = self._gateways.pack("SESSION", "DO", self.progress.token, *command)
         # What could not be retried must not be tried.
         retry_bytes = len(packed) + len("RETRY") - len("DO")
         if retry_bytes > MAX_REQUEST_BYTES or len(command) + 3 > MAX_REQUEST_ARGUMENTS:
             raise exceptions.ResponseError("the command is too large to send; split it")
-        yield from self._trim()
+        is_heavy = self._command_bytes >= TRIM_BYTES and now_s >= self._trimmed_at_s + TRIM_EVERY_S
+        if is_heavy or len(self._commands) >= self._trim_at:
+            yield from self._trim()
 
         before, result, self._conversion = self.progress, None, conversion
         self._keeps_raw_reply = is_action
         self._commands[before.issued + 1] = command, len(packed)
         self._command_bytes += len(packed)
         if self._worker:
-            self.progress = before._replace(in_doubt=command)
+            self.progress = before.doubting(command)
             result = yield Request(self._worker, packed, False, math.inf, True)
             if self._is_workers_answer(result):
                 return self._answered(command, result, is_committed=False)
@@ -178,7 +190,7 @@ class SessionState:
         refusals, blocks_s = Refusals(self._gateways.count), blocking_time_s(command)
         for pause_s, gateway, has_fallback in self._attempts(self._patience_s, refusals, blocks_s):
             yield pause_s
-            self.progress = before._replace(in_doubt=command)
+            self.progress = before.doubting(command)
             may_wait = pause_s > 0 or _is_chain(command)
             result = yield Request(gateway, packed, may_wait, has_fallback=has_fallback or blocks_s > 0, blocks_s=blocks_s)
             refusals.note_silence(gateway, result)
@@ -300,18 +312,22 @@ class SessionState:
             self.progress = progress._replace(rolled_back_to=worldline)
             raise self._rollback(worldline)
 
-    def _route(self, command: Command) -> Steps[int | None]:
+    def _route(self, command: Command) -> int | None:
         """Chooses the worker to send the command to, if any. Returns the command's slot."""
         routes, self._worker = self._gateways.routes, None
         if routes is None or (slot := routes.slot_for(command)) is None:
             return None
         self._worker = routes.worker_at(slot)
-        if not self._worker and (gateway := routes.claim_listing(self._gateways.count)) is not None:
+        return slot
+
+    def _list_slots(self, slot: int) -> Steps[None]:
+        """Asks who has a slot that no known worker serves, if it is time to."""
+        routes = self._gateways.routes
+        if routes and (gateway := routes.claim_listing(self._gateways.count)) is not None:
             listing = yield aside(gateway, LIST_SLOTS)
             if isinstance(listing, list):
                 routes.learn(listing, gateway)
                 self._worker = routes.worker_at(slot)
-        return slot
 
     def _is_workers_answer(self, result: Any) -> bool:
         """No error of a worker's is believed. It is left to the gateways to say what is wrong."""
@@ -327,22 +343,15 @@ class SessionState:
     def _renew(self) -> Steps[None]:
         """Replaces a token that has been idle for long. No command may be in doubt, since the old
         token is what marks its attempts. If this fails, the command finds out why."""
-        if time.monotonic() >= self._used_at_s + RENEW_AFTER_S:
-            with suppress(UnavailableError, BadTokenError):
-                token = yield from self._ask("ACK", 1, self.progress.token, patience_s=0)
-                self.progress = self.progress._replace(token=token.decode())
-        self._used_at_s = time.monotonic()
+        with suppress(UnavailableError, BadTokenError):
+            token = yield from self._ask("ACK", 1, self.progress.token, patience_s=0)
+            self.progress = self.progress._replace(token=token.decode())
 
     def _trim(self) -> Steps[None]:
-        """Forgets the commands that are committed, if there may be many of them or large ones."""
-        is_heavy = (
-            self._command_bytes >= TRIM_BYTES
-            and time.monotonic() >= self._trimmed_at_s + TRIM_EVERY_S
-        )
-        if is_heavy or len(self._commands) >= self._trim_at:
-            with suppress(UnavailableError):
-                yield from self._refresh(patience_s=0)
-            self._trim_at, self._trimmed_at_s = len(self._commands) + TRIM_EVERY, time.monotonic()
+        """Forgets the commands that are committed."""
+        with suppress(UnavailableError):
+            yield from self._refresh(patience_s=0)
+        self._trim_at, self._trimmed_at_s = len(self._commands) + TRIM_EVERY, time.monotonic()
 
     def _refresh(self, patience_s: float) -> Steps[None]:
         info = yield from self._ask("INFO", self.progress.token, patience_s=patience_s)
@@ -448,7 +457,7 @@ class SessionState:
             self._conversion = None
             raise
         unfinished = unfinished and unfinished.without(command)
-        return Outcome(Progress(token.decode(), issued, committed, last_result=(result,), unfinished=unfinished), result, logged)
+        return Outcome(Progress(token.decode(), issued, committed, None, None, None, (result,), unfinished), result, logged)
 
     def result_of(self, command: Command, reply: Any, conversion: Conversion | None) -> Any:
         """What the caller of a command that ran is given, or the error to raise."""

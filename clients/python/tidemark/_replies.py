@@ -4,6 +4,7 @@ redis-py's parsers do not suit a session. They block on their socket, and they r
 even from inside an array, where a script's `WRONGPASS` is only that command's own error.
 """
 
+import re
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -22,6 +23,8 @@ _SIMPLE: dict[int, Callable[[bytearray], Any]] = {
     ord("-"): lambda text: _as_value(text.decode(errors="replace")),
 }
 _BULK, _VERBATIM, _MAP = b"$=%"
+# A token with an integer or an OK, which is most replies.
+_USUAL = re.compile(rb"\*2\r\n\$(\d+)\r\n([^\r]*)\r\n(?::(-?\d+)|\+OK)\r\n")
 
 
 def text_of(error: Exception) -> str:
@@ -64,6 +67,10 @@ class _Parser:
 
     def gets(self) -> Any:
         unread = self._unread
+        if not self._open and (usual := _USUAL.match(unread)) and int(usual[1]) == len(token := usual[2]):
+            reply = [bytes(token), b"OK" if usual[3] is None else int(usual[3])]
+            del unread[: usual.end()]
+            return reply
         while (end := unread.find(b"\r\n")) >= 0:
             kind, text = unread[0], unread[1:end]
             value: Any
