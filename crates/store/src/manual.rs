@@ -52,12 +52,11 @@ own error: it takes one number in its session, and `SESSION RETRY` of a write gi
 
 | With short elements, one command can | Up to about | Beyond that |
 | --- | --- | --- |
-| Delete, overwrite or expire a key, or `FLUSHALL` | Any size | |
+| Delete, rename, overwrite or expire a key, or `FLUSHALL` | Any size | |
 | Read a list, set or sorted set whole | 5,000,000 elements, or half that with scores or values | Read ranges, or `SSCAN`, `HSCAN`, `ZSCAN` |
 | Add, remove or copy elements, or delete keys by name | 1,000,000, or half that in a sorted set or with deadlines | Split it |
-| Rename a key | 2,000,000 elements | Write to the new name from the start |
 | `LTRIM` or `ZREMRANGEBY…` | As many removed, or as many kept if most are removed | Remove a part at a time |
-| Combine sets or sorted sets | 1,000,000 members read, or half that if stored | Combine in the application, with `SSCAN` |
+| Combine sets or sorted sets | 1,000,000 members read, or half that if stored. A union of sorted sets may read 2,000,000 to store 300,000 | Combine in the application, with `SSCAN` |
 | `KEYS` | 2,000,000 keys on a shard | `SCAN`, which looks at 262,144 keys at most, whatever its `COUNT` |
 | Match a pattern | 30,000,000 characters compared | Use a shorter pattern, or fewer `*` |
 | Add a stream's entries | 500,000, or 70,000 delivered or claimed, or 10,000,000 small ones trimmed | Use `COUNT` or `LIMIT` |

@@ -75,62 +75,64 @@ impl<'a> Sketch<'a> {
         }
     }
 
-    /// Shows each run of equal registers, as their value and their places.
-    #[inline(always)]
-    fn for_each_run(self, mut visit: impl FnMut(u8, Range<usize>)) -> Result<(), Fail> {
-        let mut runs = match self {
-            Sketch::Sparse(runs) => runs,
-            Sketch::Dense(packed) => {
-                for (&three, first) in packed.as_chunks().0.iter().zip((0..).step_by(4)) {
-                    unpack(three)
-                        .into_iter()
-                        .zip(first..)
-                        .for_each(|(it, at)| visit(it, at..at + 1));
-                }
-                return Ok(());
-            }
-        };
-        let mut start = 0;
-        while let Some(&first) = runs.split_off_first() {
-            let (value, extra) = match first >> 6 {
-                0 => (0, usize::from(first)),
-                1 => (
-                    0,
-                    usize::from(first & 0x3f) << 8
-                        | usize::from(*runs.split_off_first().ok_or(CORRUPT)?),
-                ),
-                _ => ((first >> 2 & 0x1f) + 1, usize::from(first & 3)),
-            };
-            let end = Some(start + extra + 1).filter(|&end| end <= REGISTERS).ok_or(CORRUPT)?;
-            visit(value, std::mem::replace(&mut start, end)..end);
-        }
-        if start == REGISTERS { Ok(()) } else { Err(CORRUPT) }
-    }
-
-    fn pass_work(self) -> usize {
-        match self {
-            Sketch::Sparse(runs) => 4 * runs.len().min(2 * REGISTERS),
-            Sketch::Dense(_) => PASS_WORK,
-        }
-    }
-
     /// Raises each register to at least this sketch's.
     fn merge_into(self, db: &Db, registers: &mut Registers) -> Result<(), Fail> {
-        db.charge(self.pass_work())?;
-        let has_zeros_to_skip = matches!(self, Sketch::Sparse(_));
-        self.for_each_run(|value, run| {
-            if value > 0 || !has_zeros_to_skip {
-                registers[run].iter_mut().for_each(|old| *old = value.max(*old));
+        let raise = |(old, new): (&mut u8, u8)| *old = new.max(*old);
+        match self {
+            Sketch::Dense(packed) => {
+                db.charge(PASS_WORK)?;
+                for (four, &three) in
+                    registers.as_chunks_mut::<4>().0.iter_mut().zip(packed.as_chunks().0)
+                {
+                    four.iter_mut().zip(unpack(three)).for_each(raise);
+                }
+                Ok(())
             }
-        })
+            Sketch::Sparse(runs) => for_each_run(db, runs, |value, run| {
+                if value > 0 {
+                    registers[run].iter_mut().for_each(|old| raise((old, value)));
+                }
+            }),
+        }
     }
 
     fn histogram(self, db: &Db) -> Result<Histogram, Fail> {
-        db.charge(self.pass_work())?;
         let mut histogram = Histogram::default();
-        self.for_each_run(|value, run| histogram.add(value, run))?;
+        match self {
+            Sketch::Dense(packed) => {
+                db.charge(PASS_WORK)?;
+                packed.as_chunks().0.iter().for_each(|&three| histogram.add(unpack(three)));
+            }
+            Sketch::Sparse(runs) => for_each_run(db, runs, |value, run| {
+                histogram.0[0][usize::from(value)] += run.len() as u32;
+            })?,
+        }
         Ok(histogram)
     }
+}
+
+/// Shows each run of a sparse sketch, as its value and its registers.
+fn for_each_run(
+    db: &Db,
+    mut runs: &[u8],
+    mut visit: impl FnMut(u8, Range<usize>),
+) -> Result<(), Fail> {
+    db.charge(4 * runs.len().min(2 * REGISTERS))?;
+    let mut start = 0;
+    while let Some(&first) = runs.split_off_first() {
+        let (value, extra) = match first >> 6 {
+            0 => (0, usize::from(first)),
+            1 => (
+                0,
+                usize::from(first & 0x3f) << 8
+                    | usize::from(*runs.split_off_first().ok_or(CORRUPT)?),
+            ),
+            _ => ((first >> 2 & 0x1f) + 1, usize::from(first & 3)),
+        };
+        let end = Some(start + extra + 1).filter(|&end| end <= REGISTERS).ok_or(CORRUPT)?;
+        visit(value, std::mem::replace(&mut start, end)..end);
+    }
+    if start == REGISTERS { Ok(()) } else { Err(CORRUPT) }
 }
 
 /// How many registers have each value. Neighbours count in different rows, so none waits for the last.
@@ -144,14 +146,14 @@ impl Default for Histogram {
 
 impl Histogram {
     #[inline(always)]
-    fn add(&mut self, value: u8, run: Range<usize>) {
-        self.0[run.start % 4][usize::from(value) % 64] += run.len() as u32;
+    fn add(&mut self, four: [u8; 4]) {
+        self.0.iter_mut().zip(four).for_each(|(row, value)| row[usize::from(value) % 64] += 1);
     }
 }
 
 /// Four dense registers take three bytes, lowest bits first.
 fn unpack([a, b, c]: [u8; 3]) -> [u8; 4] {
-    [0, 6, 12, 18].map(|shift| (u32::from_le_bytes([a, b, c, 0]) >> shift & 0x3f) as u8)
+    [a & 0x3f, (a >> 6 | b << 2) & 0x3f, (b >> 4 | c << 4) & 0x3f, c >> 2]
 }
 
 fn pack(four: [u8; 4]) -> [u8; 3] {
@@ -275,7 +277,7 @@ fn pfcount(db: &mut Db, args: Args, out: &mut Out) -> Outcome {
     }
     db.charge(PASS_WORK)?;
     let (mut histogram, (registers, _)) = (Histogram::default(), union(db, args)?);
-    registers.iter().enumerate().for_each(|(at, &value)| histogram.add(value, at..at + 1));
+    registers.as_chunks().0.iter().for_each(|&four| histogram.add(four));
     Ok(out.int(estimate(&histogram)))
 }
 

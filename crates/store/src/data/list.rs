@@ -168,7 +168,12 @@ impl List {
         if self.head.back().is_none_or(|(last, _)| index <= *last) {
             return (None, &mut self.head);
         }
-        match self.rest.range_mut(..=index).next_back() {
+        let is_in_tail = self.rest.last_key_value().is_some_and(|(floor, _)| *floor <= index);
+        let found = match is_in_tail {
+            true => self.rest.iter_mut().next_back(),
+            false => self.rest.range_mut(..=index).next_back(),
+        };
+        match found {
             Some((&floor, chunk)) => (Some(floor), chunk),
             None => (None, &mut self.head),
         }
@@ -181,7 +186,11 @@ impl List {
             Err(at) => at,
         };
         if chunk.len() < CHUNK_CELLS {
-            chunk.insert(at, (index, text));
+            if at == chunk.len() {
+                chunk.push_back((index, text));
+            } else {
+                chunk.insert(at, (index, text));
+            }
             return None;
         }
         // Pushes leave full chunks behind them.
