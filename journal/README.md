@@ -344,6 +344,11 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 860 | [Queues stay at the client](860-queues-stay-at-the-client.md) |
 | 870 | [One channel layer](870-one-channel-layer.md) |
 | 871 | [Two hops](871-two-hops.md) |
+| 880 | [Saved games with two copies](880-saved-games.md) |
+| 881 | [Lists with gaps](881-lists-with-gaps.md) |
+| 882 | [A rename is one effect](882-a-rename-is-one-effect.md) |
+| 883 | [Every command beside Valkey](883-every-command-beside-valkey.md) |
+| 884 | [The Python and TypeScript libraries beside stock ones](884-the-libraries-beside-stock-ones.md) |
 
 ## Bugs
 

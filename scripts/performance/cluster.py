@@ -1,5 +1,6 @@
 """Valkey Cluster in any shape, and a lone committed write."""
 
+import re
 import socket
 import time
 from pathlib import Path
@@ -43,9 +44,11 @@ def lone_write(copies: int = 2) -> None:
     with rig.tidemark(*rig.shape(copies)):
         gateway = "127.0.0.1"
         with socket.create_connection((gateway, rig.PORT + 7)) as seed:
-            seed.sendall(rig.encode("GET", "key"))
-            host, _, port = seed.recv(4096).split()[-1].decode().partition(":")
-        places = {"session": (gateway, rig.PORT), "durable": (gateway, rig.PORT + 5), "worker": (host, int(port))}
+            seed.sendall(rig.encode("TIDEMARK", "REDIRECT") + rig.encode("GET", "key"))
+            replies = seed.makefile()
+            moved = re.search(r"MOVED \d+ (.+):(\d+)", replies.readline() + replies.readline())
+            worker = (moved[1], int(moved[2])) if moved else seed.getpeername()
+        places = {"session": (gateway, rig.PORT), "durable": (gateway, rig.PORT + 5), "worker": worker}
         for name, address in places.items():
             with socket.create_connection(address) as link:
                 times = sorted(time_write(link) for _ in range(500))
