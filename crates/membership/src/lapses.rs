@@ -21,6 +21,8 @@ pub(crate) struct Lapses {
     answered_at: Option<Time>,
     /// Whether a packet has been lost since then.
     has_lost: bool,
+    /// Whether the last answer was late.
+    was_late: bool,
     /// When each ended, and what it counts for.
     recent: VecDeque<(Time, Duration)>,
 }
@@ -40,7 +42,8 @@ impl Lapses {
         self.has_lost = true;
     }
 
-    /// One stall counts once, however many answers it held up, and for one lease at most.
+    /// One stall counts once, however many answers it held up, and for one lease at most. A wait that is shorter
+    /// than a loss counts only after another, since a burst of log on a busy link causes those.
     pub fn note_answer(&mut self, now: Time, sent: Time, expected: Expected) {
         let Expected { lease, every, held_for } = expected;
         let gap = now - self.answered_at.replace(now).unwrap_or(now);
@@ -48,7 +51,8 @@ impl Lapses {
         let wait =
             wait.max(lease / LOSS_SHARE_OF_LEASE * std::mem::take(&mut self.has_lost).into());
         self.recent.retain(|&(at, _)| now - at < lease * LEASES_REMEMBERED);
-        if wait > lease / PROMPT_SHARE_OF_LEASE {
+        let was_late = std::mem::replace(&mut self.was_late, wait > lease / PROMPT_SHARE_OF_LEASE);
+        if self.was_late && (was_late || wait >= lease / LOSS_SHARE_OF_LEASE) {
             self.recent.push_back((now, wait.min(gap).min(lease)));
         }
     }
@@ -88,6 +92,7 @@ mod tests {
     #[test]
     fn a_short_wait_is_nothing_a_stall_counts_once_and_a_steady_delay_adds_up() {
         assert_eq!(total_ms(|sent| sent + 70), 0);
+        assert_eq!(total_ms(|sent| sent + if sent % 300 == 0 { 120 } else { 0 }), 0);
         assert_eq!(
             total_ms(|sent| if (12_000..16_000).contains(&sent) { 16_050 } else { sent }),
             600

@@ -25,14 +25,13 @@ const ROUND: Duration = Duration::from_millis(50);
 const AVERAGED: Duration = Duration::from_millis(200);
 /// The least delay that the network has is taken to be this, until a lower one is seen.
 const FIRST_BASE: Duration = Duration::from_millis(20);
-/// So many batches may arrive in the time of one delay. Waiting for the gap then costs about as much as
-/// the queues that it shortens.
-const BATCHES_PER_DELAY: f64 = 20.0;
+/// This delay halves the bound on batches, and a longer one divides it by the square: 10 ms leave a fortieth.
+const BATCHES_HALVED_AT: Duration = Duration::from_micros(1600);
 /// The share of [`GrantLimits::max_batches_per_s`] that is left under any delay.
-const LEAST_SHARE_OF_BATCHES: f64 = 0.04;
+const LEAST_SHARE_OF_BATCHES: f64 = 0.025;
 /// About what a request takes beyond its commands.
 const REQUEST_HEAD_BYTES: usize = 40;
-const MAX_GAP_MS: u64 = 32;
+const MAX_GAP_MS: u64 = 64;
 const LOG_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
@@ -216,8 +215,8 @@ impl Grants {
         let mut delays = self.delays;
         delays.sort_unstable();
         let most = self.limits.max_batches_per_s;
-        let allowed_per_s = (BATCHES_PER_DELAY / delays[delays.len() / 2].as_secs_f64())
-            .clamp(most * LEAST_SHARE_OF_BATCHES, most);
+        let lateness = delays[delays.len() / 2].div_duration_f64(BATCHES_HALVED_AT);
+        let allowed_per_s = most * LEAST_SHARE_OF_BATCHES.max(1.0 / (1.0 + lateness.powi(2)));
         // A gap lowers the rate, so it stays until that is well below the bound.
         let needed_from = if self.gap.is_zero() { allowed_per_s } else { allowed_per_s / 3.0 };
         let gap_ms = (1000.0 * links as f64 / allowed_per_s) as u64;
@@ -253,13 +252,13 @@ mod tests {
         let gaps = [(16, 20), (30, 1), (200, 1), (400, 1), (4000, 1)];
         assert_eq!(
             gaps.map(|(clients, per_ms)| gap_ms(clients, per_ms, |_| 100)),
-            [0, 0, 5, 10, 32]
+            [0, 0, 5, 10, 64]
         );
     }
 
     #[test]
     fn a_lasting_queue_lengthens_the_gap_and_distance_or_one_stall_does_not() {
-        assert_eq!(gap_ms(30, 1, |ms| if ms < 300 { 1000 } else { 9000 }), 12);
+        assert_eq!(gap_ms(30, 1, |ms| if ms < 300 { 1000 } else { 9000 }), 19);
         assert_eq!(gap_ms(30, 1, |_| 9000), 0);
         assert_eq!(gap_ms(30, 1, |ms| if ms == 900 { 40_000 } else { 100 }), 0);
     }

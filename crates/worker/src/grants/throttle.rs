@@ -14,7 +14,7 @@ use tidemark_dpr::probe::{planted, reached};
 
 /// Both are below the wait that a heartbeat counts as a lapse.
 const LATE: Duration = Duration::from_millis(60);
-const TARGET: Duration = Duration::from_millis(30);
+const TARGET: Duration = Duration::from_millis(25);
 const STANDING_ROUNDS: usize = 4;
 const LATE_ROUNDS_TO_BEGIN: u32 = 4;
 /// The share is halved while the delay is this long, which damps its swings.

@@ -114,7 +114,10 @@ fn overload(seed: u64, times: u64, bytes_each: u64, words: &[&[u8]]) -> Result<(
     let mut before = 0;
     for second in 0..25 {
         play(world, 1000);
-        ensure(!(0..NODES).any(|host| is_named(world, host)), "a sound machine is blamed")?;
+        ensure(
+            !(0..NODES).any(|host| is_named(world, host)),
+            &format!("seed {seed}, {times} times: a sound machine is blamed at {second} s"),
+        )?;
         before = if second < 10 { world.env.network.carried(SICK) } else { before };
     }
     ensure(status(world).worldline == WorldLine(1), "it cost a rollback")?;
