@@ -103,6 +103,9 @@ impl<T> Core<T> {
             }
         }
         self.links.note_replies(link, replies);
+        if let Some(Some(allowance)) = self.peers.allowance(peer) {
+            allowance.note_replies(link, replies);
+        }
         self.peers.answered(peer);
         if self.peers.has_entry(peer) {
             self.meter.count_two_hop_replies(replies);

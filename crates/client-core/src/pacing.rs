@@ -18,6 +18,9 @@ use super::peers::{PeerId, Peers};
 const SAVED_FOR: Duration = Duration::from_millis(5);
 /// Only a reply can bring a better grant, so no request is paid off for longer than this.
 const LONGEST_DEBT: Duration = Duration::from_millis(500);
+/// Unanswered requests may take the bytes of the gap and this long. Otherwise those of a whole round trip
+/// would gather behind the link's batches, and arrive as a burst that lengthens the next round trip.
+const IN_FLIGHT_FOR: Duration = Duration::from_millis(60);
 /// Waits are rounded up to this, so that one turn serves several workers.
 const GRAIN_NS: u64 = 500_000;
 
@@ -31,6 +34,8 @@ pub struct Allowance {
     batch: (u64, Time),
     /// When the bytes that have been sent are paid for.
     paid_at: Time,
+    /// How many requests are unanswered, and about what they have cost.
+    in_flight: (u32, Duration),
     /// The lanes that it holds back, in the order in which they will go.
     held: Vec<ShardId>,
 }
@@ -41,15 +46,28 @@ impl Allowance {
         if turn == last_turn { self.paid_at } else { self.paid_at.max(sent_at + self.grant.gap) }
     }
 
-    pub fn spend(&mut self, now: Time, turn: u64, bytes: usize) {
+    fn has_room(&self) -> bool {
+        self.in_flight.1 < self.grant.gap + IN_FLIGHT_FOR
+    }
+
+    pub fn note_replies(&mut self, link: Link, count: usize) {
+        let (before, cost) = self.in_flight;
+        if self.link == Some(link) && before > 0 {
+            let left = before.saturating_sub(count as u32);
+            self.in_flight = (left, cost * left / before);
+        }
+    }
+
+    pub fn spend(&mut self, now: Time, turn: u64, link: Link, bytes: usize) {
         if turn != self.batch.0 {
             self.batch = (turn, now);
         }
-        if let Some(rate) = self.grant.bytes_per_s {
+        if let Some(rate) = self.grant.bytes_per_s.filter(|_| self.link == Some(link)) {
             let saved_ns = (self.grant.gap + SAVED_FOR).as_nanos() as u64;
             let from = self.paid_at.max(Time(now.0.saturating_sub(saved_ns)));
             let price = Duration::from_nanos(bytes as u64 * 1_000_000_000 / rate);
             self.paid_at = (from + price).min(now + LONGEST_DEBT);
+            self.in_flight = (self.in_flight.0 + 1, self.in_flight.1 + price);
         }
     }
 }
@@ -80,11 +98,16 @@ impl Pacing {
         let link = peers.open_link(peer);
         let Some(Some(left)) = peers.allowance(peer) else { return true };
         if left.held.is_empty() {
-            if left.opens_at(self.turn) <= now || left.link != link || planted("ignore a grant") {
+            let is_open = left.opens_at(self.turn) <= now && left.has_room();
+            if is_open || left.link != link || planted("ignore a grant") {
                 return true;
             }
             reached("client: waits for its grant");
-            let due = left.opens_at(self.turn + 1).0.next_multiple_of(GRAIN_NS);
+            let due = left
+                .opens_at(self.turn + 1)
+                .max(now + Duration::from_nanos(1))
+                .0
+                .next_multiple_of(GRAIN_NS);
             self.due.insert((Time(due), peer));
         }
         if !left.held.contains(&shard) {
@@ -99,7 +122,10 @@ impl<T> Core<T> {
     pub(super) fn handle_grant(&mut self, now: Time, peer: PeerId, link: Link, grant: Grant) {
         let Some(place) = self.peers.allowance(peer) else { return };
         let allowance = place.get_or_insert_default();
-        (allowance.grant, allowance.link) = (grant, Some(link));
+        allowance.grant = grant;
+        if allowance.link.replace(link) != Some(link) {
+            allowance.in_flight = Default::default();
+        }
         if grant == Grant::default() {
             let held = std::mem::take(&mut allowance.held);
             *place = None;

@@ -220,7 +220,7 @@ impl<T> Core<T> {
         let start = out.len();
         request.encode(out);
         if let Some(Some(allowance)) = self.peers.allowance(route.peer) {
-            allowance.spend(now, self.pacing.turn, out.len() - start);
+            allowance.spend(now, self.pacing.turn, link, out.len() - start);
         }
         lane.in_flight += 1;
         *place = Place::InFlight(link, request.worldline);

@@ -54,6 +54,18 @@ fn a_backlog_leaves_at_the_granted_rate_and_all_at_once_when_that_is_lifted() {
 }
 
 #[test]
+fn a_worker_that_is_slow_to_answer_is_sent_no_burst_afterwards() {
+    let (mut script, _) = granted(20, 100_000);
+    (0..900).for_each(|_| script.start(0, Mode::Native, None));
+    script.pass(300);
+    let early = script.sent();
+    early.iter().for_each(|&sent| script.answer(sent, ran(1)));
+    script.pass(1);
+    let (early, late) = (early.len(), script.sent().len());
+    assert!(early + late < 300 && late > 0, "{early}, {late}");
+}
+
+#[test]
 fn a_request_that_times_out_behind_a_grant_has_not_run_and_other_workers_do_not_wait() {
     let (mut script, _) = granted(30, 0);
     sent_in_each_ms(&mut script, |_| 1, 1);

@@ -4,8 +4,8 @@
 //! The share falls while the *standing* delay is over its target, and rises while it is under. That is the
 //! least of the last few readings: a full link's queue never empties, whereas a crowded host is prompt at times.
 //!
-//! A fault or a crowded host also causes delay, and no share cures that. So the throttle gives up if the share
-//! keeps falling though the queue is not long, and the leader is left to find the machine sick.
+//! A fault or a crowded host also causes delay, and no share cures that. So the throttle gives up if half the
+//! traffic is still late though the queue is not long, and the leader is left to find the machine sick.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use tidemark_dpr::probe::{planted, reached};
 const LATE: Duration = Duration::from_millis(60);
 const TARGET: Duration = Duration::from_millis(25);
 const STANDING_ROUNDS: usize = 4;
+/// A queue of large bursts may empty between them, so the standing delay is at least the average less this.
+const USUAL_SWING: Duration = Duration::from_millis(35);
 const LATE_ROUNDS_TO_BEGIN: u32 = 4;
 /// The share is halved while the delay is this long, which damps its swings.
 const HALVED_AT: Duration = Duration::from_millis(120);
@@ -32,8 +34,10 @@ const UNUSED: f64 = 0.25;
 /// The least level, as a part of what the busiest link had at the start, and how long that is tried for.
 const LEAST_LEVEL: f64 = 1.0 / 64.0;
 const LEAST_TRIED_FOR: Duration = Duration::from_secs(3);
-/// Traffic of twice what a link carries soon makes a queue this long. Without one, the level need not halve.
+/// Traffic of twice what a link carries soon makes a queue this long. Without one, it need not halve.
 const LONG_QUEUE: Duration = Duration::from_millis(250);
+/// A shorter queue has emptied by then.
+const HALF_TRIED_FOR: Duration = Duration::from_millis(600);
 /// A log that waits this much longer than an echo has a backlog, which fills the link under any share.
 const BACKLOG: Duration = Duration::from_millis(200);
 /// A vain attempt costs about a second's work.
@@ -71,8 +75,10 @@ struct Limit {
     /// Whether a late echo has come. Until then the other ends may only be down.
     is_confirmed: bool,
     prompt_rounds: u32,
-    /// The level at the start, or when the queue was last long.
+    /// What the busiest link had at the start, or when the queue was last long.
     needed: f64,
+    /// Since when half of that has been late.
+    halved_at: Time,
     /// When the level was last above the least, or the log had a backlog.
     hopeful_at: Time,
 }
@@ -82,7 +88,12 @@ impl Limit {
         self.level / (1.0 + self.delay.0.div_duration_f64(HALVED_AT))
     }
 
-    fn follow(&mut self, now: Time, Reading { delay, log_wait, busiest_per_s, .. }: Reading) {
+    /// Returns whether it is in vain.
+    fn follow(
+        &mut self,
+        now: Time,
+        Reading { delay, log_wait, busiest_per_s, .. }: Reading,
+    ) -> bool {
         let (last, last_at) = std::mem::replace(&mut self.delay, (delay, now));
         if delay > LATE && !std::mem::replace(&mut self.is_confirmed, true) {
             reached("worker: throttles its clients");
@@ -90,7 +101,9 @@ impl Limit {
         }
         self.recent.rotate_right(1);
         self.recent[0] = delay;
-        let standing = self.recent.into_iter().fold(delay, Duration::min);
+        let average = self.recent.iter().sum::<Duration>() / STANDING_ROUNDS as u32;
+        let least = self.recent.into_iter().fold(delay, Duration::min);
+        let standing = least.max(average.saturating_sub(USUAL_SWING));
         self.prompt_rounds = if standing < TARGET { self.prompt_rounds + 1 } else { 0 };
         let excess_s = standing.as_secs_f64() - TARGET.as_secs_f64();
         let haste = MAX_HASTE.min(HASTE_A_ROUND * f64::from(self.prompt_rounds));
@@ -105,15 +118,15 @@ impl Limit {
         self.level = self.level.max(self.first * LEAST_LEVEL);
         let has_backlog = standing > LATE && log_wait > delay + BACKLOG;
         if has_backlog || (standing > LATE && delay > LONG_QUEUE) {
-            self.needed = self.level.min(used);
+            self.needed = busiest_per_s;
         }
         if has_backlog || self.level > self.first * LEAST_LEVEL {
             self.hopeful_at = now;
         }
-    }
-
-    fn is_in_vain(&self, now: Time) -> bool {
-        self.level < self.needed / 2.0 || now - self.hopeful_at > LEAST_TRIED_FOR
+        if standing < TARGET || delay > LONG_QUEUE || busiest_per_s >= self.needed / 2.0 {
+            self.halved_at = now;
+        }
+        now - self.halved_at > HALF_TRIED_FOR || now - self.hopeful_at > LEAST_TRIED_FOR
     }
 }
 
@@ -144,13 +157,14 @@ impl Throttle {
                     is_confirmed: false,
                     prompt_rounds: 0,
                     needed: busiest_per_s,
+                    halved_at: now,
                     hopeful_at: now,
                 });
             }
             Some(limit) if reading.is_answered => {
-                limit.follow(now, reading);
+                let is_in_vain = limit.follow(now, reading);
                 tracing::debug!(?delay, ?reading.log_wait, busiest_per_s, share = limit.share());
-                if limit.is_in_vain(now) && !planted("throttle in vain") {
+                if is_in_vain && !planted("throttle in vain") {
                     reached("worker: finds that its load is not what makes it late");
                     tracing::warn!(
                         "slowing the clients has not helped; check this machine's network"
@@ -189,15 +203,17 @@ mod tests {
 
     /// Clients offer `times` what a link with one queue carries, and stop while that holds a second's worth.
     /// Echoes are held up by `fault_ms` besides.
-    fn offer(times: f64, fault_ms: impl Fn(u32) -> u32) -> Outcome {
-        let (mut throttle, mut rate, mut empty_at) = (Throttle::default(), times, Time(0));
+    fn offer(times: f64, do_replies_queue: bool, fault_ms: impl Fn(u32) -> u32) -> Outcome {
+        let (mut throttle, mut granted, mut empty_at) = (Throttle::default(), None, Time(0));
         let (mut grants, mut echoes) = (VecDeque::new(), VecDeque::new());
         let (mut average, mut base, mut served, mut late) = (0.0, Duration::ZERO, 0.0, 0.0);
         for ms in 0..30_000 {
             let now = Time(0) + MS * ms;
             while let Some((_, share)) = grants.pop_front_if(|(at, _)| *at <= now) {
-                rate = times.min(share);
+                granted = share;
             }
+            let trips = (empty_at - now).div_duration_f64(MS * 60) * f64::from(do_replies_queue);
+            let rate = granted.map_or(times, |share: f64| times.min(share / trips.max(1.0)));
             let sent = if empty_at - now < MS * 1000 { rate } else { 0.0 };
             empty_at = empty_at.max(now) + MS.mul_f64(sent);
             average += (sent - average) / 200.0;
@@ -215,7 +231,7 @@ mod tests {
                 let reading =
                     Reading { delay, is_answered, log_wait, busiest_per_s, is_loaded: true };
                 base = throttle.review(now, reading).map_or(waited, |()| base);
-                grants.push_back((empty_at, throttle.share().unwrap_or(times)));
+                grants.push_back((empty_at, throttle.share()));
                 echoes.push_back((now, empty_at + MS * fault_ms(ms / 50)));
             }
         }
@@ -225,8 +241,10 @@ mod tests {
     #[test]
     fn any_overload_keeps_the_link_busy_and_its_queue_short() {
         for times in [1.1, 1.3, 1.5, 1.7, 2.0, 2.5, 3.0, 5.0, 10.0, 30.0] {
-            let outcome = offer(times, |_| 0);
-            assert!(outcome.served > 93.0 && outcome.late < 5.0, "{times}: {outcome:?}");
+            for do_replies_queue in [false, true] {
+                let outcome = offer(times, do_replies_queue, |_| 0);
+                assert!(outcome.served > 93.0 && outcome.late < 5.0, "{times}: {outcome:?}");
+            }
         }
     }
 
@@ -247,7 +265,7 @@ mod tests {
             &|round| after_a_spike(round, 200),
         ];
         for (number, fault) in faults.into_iter().enumerate() {
-            let outcome = offer(0.5, fault);
+            let outcome = offer(0.5, true, fault);
             assert!(outcome.served > 80.0, "{number}: {outcome:?}");
         }
     }

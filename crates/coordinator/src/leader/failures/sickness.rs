@@ -7,7 +7,7 @@
 //! [cut off](super::cut_off) from its copies.
 //!
 //! A full network makes a machine late too. Its workers then throttle their clients, which cures most of that,
-//! and they stop if it does not. So a machine that has lately throttled may be late for seven leases.
+//! and they stop if it does not. So what a machine is late by in the first seconds of a throttle is forgiven.
 //! But one that goes on throttling, where others do as much work without, is *weak*. That is a sickness too,
 //! since sessions that use every shard would all wait for it.
 //!
@@ -37,12 +37,13 @@ use crate::leader::context::Heard;
 // In leases, which are the cluster's measure of how long a healthy machine may be held up.
 /// One lapse counts for a lease at most, so this takes three.
 const SICK_ABOVE: u32 = 2;
-/// The queue takes seconds to empty, and then still holds each version's log in turn.
-const THROTTLED_SICK_ABOVE: u32 = 7;
+/// A link that is kept full holds each version's log in turn.
+const THROTTLED_SICK_ABOVE: u32 = 5;
 const REPORT_LASTS: u32 = 3;
 /// As long as a heartbeat remembers a lapse.
 const LAPSE_LASTS: u32 = 16;
-const WEAK_AFTER: u32 = 8;
+/// A sudden overload leaves a backlog that may take this long to send.
+const THROTTLE_SETTLES: u32 = 12;
 /// The last part of the time for a handover, in which no move waits for a preload.
 const HURRY_FOR: u32 = 3;
 const FIRST_STAY: u32 = 50;
@@ -75,6 +76,13 @@ struct Report {
     only_hearer: Option<SocketAddr>,
 }
 
+/// A machine's latest spell of throttling.
+struct Throttle {
+    began: Time,
+    seen_at: Time,
+    forgiven: Duration,
+}
+
 pub struct Sickness {
     lease: Duration,
     /// When this leader began.
@@ -90,8 +98,7 @@ pub struct Sickness {
     stays: BTreeMap<NodeId, Stay>,
     /// When each node last cost a rollback by its silence, and the run of its supervisor.
     silences: BTreeMap<NodeId, (Time, Incarnation)>,
-    /// When each node first and last said that it throttles, in its latest spell.
-    throttles: BTreeMap<NodeId, (Time, Time)>,
+    throttles: BTreeMap<NodeId, Throttle>,
 }
 
 impl Sickness {
@@ -119,17 +126,32 @@ impl Sickness {
 
     pub fn note_throttle(&mut self, now: Time, node: NodeId) {
         if !planted("blame a machine that throttles") {
-            let (first, last) = self.throttles.entry(node).or_insert((now, now));
-            (*first, *last) = (if now - *last < self.lease { *first } else { now }, now);
+            let fresh = Throttle { began: now, seen_at: now, forgiven: Duration::ZERO };
+            let throttle = self.throttles.entry(node).or_insert(fresh);
+            if now - std::mem::replace(&mut throttle.seen_at, now) > self.lease * REPORT_LASTS {
+                throttle.began = now;
+            }
         }
+    }
+
+    /// How late the machine may be, now that it has been late for so long.
+    fn limit(&mut self, now: Time, node: NodeId, lateness: Duration) -> Duration {
+        let lease = self.lease;
+        let Some(throttle) = self.throttles.get_mut(&node) else { return lease * SICK_ABOVE };
+        let is_settling =
+            now - throttle.seen_at < lease && now - throttle.began < lease * THROTTLE_SETTLES;
+        throttle.forgiven = if is_settling { lateness } else { throttle.forgiven.min(lateness) };
+        // The heartbeat forgets those lapses in the end, and newer ones must not take their place.
+        let remembered = (throttle.began + lease * (THROTTLE_SETTLES + LAPSE_LASTS)) - now;
+        throttle.forgiven.min(remembered) + lease * THROTTLED_SICK_ABOVE
     }
 
     fn review_throttles(&mut self, now: Time, view: &View, heard: &[Heard]) {
         let (lease, layout) = (self.lease, &view.layout);
-        self.throttles.retain(|_, (_, last)| now - *last < lease * LAPSE_LASTS);
-        let throttling = self.throttles.iter().filter(|(_, (_, last))| now - *last < lease);
+        self.throttles.retain(|_, it| now - it.seen_at < lease * LAPSE_LASTS);
+        let throttling = self.throttles.iter().filter(|(_, it)| now - it.seen_at < lease);
         let lasting =
-            throttling.clone().filter(|(_, (first, _))| now - *first > lease * WEAK_AFTER);
+            throttling.clone().filter(|(_, it)| now - it.began > lease * THROTTLE_SETTLES);
         let lasting: Vec<_> = lasting.map(|(&node, _)| node).collect();
         if lasting.is_empty() || throttling.count() > layout.nodes.len() / NODES_FOR_EACH_WEAK {
             return;
@@ -176,8 +198,7 @@ impl Sickness {
         let usual = if planted("judge a machine alone") { Duration::ZERO } else { usual };
         for (node, lateness) in all.into_iter().filter(|it| it.1 > usual * TIMES_THE_MEDIAN) {
             let is_out = self.is_out(now, node);
-            let has_throttled = self.throttles.contains_key(&node) && !is_out;
-            let limit = lease * if has_throttled { THROTTLED_SICK_ABOVE } else { SICK_ABOVE };
+            let limit = if is_out { lease * SICK_ABOVE } else { self.limit(now, node, lateness) };
             let is_sick = lateness > limit && !planted("overlook a slow machine");
             self.sick.extend(is_sick.then_some(node));
             // Any lapse at all keeps it out.

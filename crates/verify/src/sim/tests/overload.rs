@@ -217,7 +217,7 @@ fn is_emptied_for_a_small_link(seed: u64, do_others_work: bool) -> bool {
     for host in (0..9).filter(|&host| host == SICK || do_others_work) {
         add_load(world, host, 1, 700, &[b"SET", &[b'x'; VALUE_BYTES]]);
     }
-    let is_emptied = within(world, 9000, "it is out", |world| is_out(world, SICK)).is_ok();
+    let is_emptied = within(world, 11_000, "it is out", |world| is_out(world, SICK)).is_ok();
     assert_eq!(status(world).worldline, WorldLine(1));
     is_emptied
 }
