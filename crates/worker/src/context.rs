@@ -34,7 +34,7 @@ pub(super) enum Timer {
     Outflow,
     /// Chains that were refused or have gone unanswered.
     Chains,
-    /// The mirror may have become late.
+    /// The mirror may have become late, or be due its next frame.
     Mirror,
 }
 

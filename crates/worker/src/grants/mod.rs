@@ -100,10 +100,15 @@ impl Grants {
         }
     }
 
-    /// Whether links must space their batches.
+    /// How far apart a link's batches must be.
     #[inline]
-    pub fn has_gap(&self) -> bool {
-        !self.gap.is_zero()
+    pub fn gap(&self) -> Duration {
+        self.gap
+    }
+
+    #[cfg(test)]
+    pub fn set_gap(&mut self, gap: Duration) {
+        self.gap = gap;
     }
 
     pub fn is_throttling(&self) -> bool {

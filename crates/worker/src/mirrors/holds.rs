@@ -38,6 +38,8 @@ struct Held {
     worldline: WorldLine,
     at: RanAt,
     bytes: u32,
+    /// It is the last of those that were made between two writes.
+    ends_group: bool,
 }
 
 impl Holds {
@@ -55,7 +57,7 @@ impl Holds {
             return self.frames.truncate(start);
         };
         let bytes = (self.frames.len() - start) as u32;
-        self.replies.push_back(Held { link, worldline, at, bytes });
+        self.replies.push_back(Held { link, worldline, at, bytes, ends_group: false });
     }
 
     #[inline]
@@ -68,7 +70,7 @@ impl Holds {
 /// token's next request goes to another client, and where packets are scarce the word would take one more.
 #[inline]
 pub(crate) fn is_worth_holding(cx: &Context, link: Link, request: &Request) -> bool {
-    (request.token.is_some() || cx.links.is_gathered(link) || cx.grants.has_gap())
+    (request.token.is_some() || cx.links.is_gathered(link) || !cx.grants.gap().is_zero())
         && cx.shards.get(request.shard).is_some_and(|shard| shard.stream.is_some())
 }
 
@@ -89,31 +91,14 @@ pub(crate) fn judge(cx: &Context, worldline: WorldLine, at: RanAt) -> Hold {
     }
 }
 
-/// Sends the replies that need wait no longer.
+/// Sends the replies that need wait no longer. Those that were made together leave together, so a batch of
+/// requests costs one write.
 #[inline(never)]
 pub(crate) fn release(cx: &mut Context) {
     let is_full = cx.holds.frames.len() - cx.holds.left_bytes > MAX_HELD_BYTES;
-    let mut has_marked = false;
-    while let Some(&Held { link, worldline, at, bytes }) = cx.holds.replies.front() {
-        let hold = match judge(cx, worldline, at) {
-            Hold::Stays if has_marked && planted("mark every reply by the first") => Hold::Marked,
-            Hold::Stays if !is_full => break,
-            hold => hold,
-        };
-        let frame = &cx.holds.frames[cx.holds.left_bytes..][..bytes as usize];
-        if hold == Hold::Marked {
-            reached("mirrors: a reply leaves marked");
-            has_marked = true;
-            Reply::append_marked(frame, cx.links.out(link));
-        } else {
-            reached("mirrors: a reply leaves unmarked");
-            cx.links.out(link).extend_from_slice(frame);
-            let stream = cx.shards.get_untouched(at.shard).and_then(|it| it.stream.as_mut());
-            let stream = stream.filter(|it| it.source.stream().worldline == worldline);
-            stream.into_iter().for_each(|it| it.owed.add(at.seq(), link));
-        }
-        cx.holds.left_bytes += bytes as usize;
-        cx.holds.replies.pop_front();
+    cx.holds.replies.back_mut().into_iter().for_each(|it| it.ends_group = true);
+    while let Some(count) = free_group(cx, is_full) {
+        (0..count).for_each(|_| send_first(cx));
     }
     let Holds { frames, left_bytes, .. } = &mut cx.holds;
     // The rest moves down only once it is the smaller part.
@@ -121,6 +106,32 @@ pub(crate) fn release(cx: &mut Context) {
         frames.drain(..std::mem::take(left_bytes));
         frames.shrink_to(KEPT_BYTES.max(2 * frames.len()));
     }
+}
+
+/// How many replies the first group has, if it may leave.
+#[inline]
+fn free_group(cx: &Context, is_full: bool) -> Option<usize> {
+    let is_free = |it: &&Held| is_full || judge(cx, it.worldline, it.at) != Hold::Stays;
+    let last = cx.holds.replies.iter().take_while(is_free).position(|it| it.ends_group)?;
+    Some(if planted("mark every reply by the first") { cx.holds.replies.len() } else { last + 1 })
+}
+
+#[inline]
+fn send_first(cx: &mut Context) {
+    let Held { link, worldline, at, bytes, .. } = cx.holds.replies.pop_front().expect("it is held");
+    let frame = &cx.holds.frames[cx.holds.left_bytes..][..bytes as usize];
+    let hold = judge(cx, worldline, at);
+    if hold == Hold::Marked || (hold == Hold::Stays && planted("mark every reply by the first")) {
+        reached("mirrors: a reply leaves marked");
+        Reply::append_marked(frame, cx.links.out(link));
+    } else {
+        reached("mirrors: a reply leaves unmarked");
+        cx.links.out(link).extend_from_slice(frame);
+        let stream = cx.shards.get_untouched(at.shard).and_then(|it| it.stream.as_mut());
+        let stream = stream.filter(|it| it.source.stream().worldline == worldline);
+        stream.into_iter().for_each(|it| it.owed.add(at.seq(), link));
+    }
+    cx.holds.left_bytes += bytes as usize;
 }
 
 /// The links that one shard has sent unmarked replies, by the parts that those name.

@@ -71,10 +71,10 @@ impl Owner {
     /// Whether each reply that has left is marked.
     fn marks(&mut self) -> Vec<bool> {
         let is_marked = |frame| match frame {
-            Ok(Frame::Reply(reply)) => matches!(reply.outcome, Outcome::Ran(_)),
-            other => panic!("{other:?} is no reply"),
+            Ok(Frame::Reply(reply)) => Some(matches!(reply.outcome, Outcome::Ran(_))),
+            _ => None,
         };
-        Frames(&self.rig.heard()).map(is_marked).collect()
+        Frames(&self.rig.heard()).filter_map(is_marked).collect()
     }
 
     fn frames_fed(&mut self) -> usize {
@@ -146,6 +146,42 @@ fn a_mirror_that_has_stalled_is_still_sent_its_pieces_once_a_millisecond() {
         packets
     };
     assert_eq!([2, 3, 4].map(&mut packets_in), [16, 1, 1]);
+}
+
+#[test]
+fn replies_that_were_made_together_leave_together() {
+    let mut owner = Owner::new();
+    owner.write(2, 1);
+    owner.marks();
+    owner.acknowledge(2, 1);
+    assert_eq!(owner.marks(), [true]);
+    // The read names the part that is mirrored.
+    let frames = [owner.rig.request(2, "get gold"), owner.rig.request(3, "incr gold")];
+    for frame in frames {
+        owner.rig.worker.handle_event(at_ms(3), Event::Received(owner.rig.visitor, frame.into()));
+    }
+    assert_eq!(owner.marks(), []);
+    owner.acknowledge(3, 2);
+    assert_eq!(owner.marks(), [true, true]);
+}
+
+#[test]
+fn under_a_gap_any_sessions_reply_is_held_longer_and_the_mirror_is_fed_four_times_in_it() {
+    let mut owner = Owner::new();
+    owner.rig.worker.cx.grants.set_gap(Duration::from_millis(16));
+    owner.rig.has_token = false;
+    let frames = [4, 5, 6, 7].map(|ms| {
+        owner.write(ms, ms);
+        owner.frames_fed()
+    });
+    assert_eq!(frames, [1, 0, 0, 0]);
+    assert!(owner.rig.worker.cx.timers.get(Timer::Mirror) == Some(at_ms(8).time));
+    owner.rig.worker.tick(at_ms(8));
+    assert_eq!(owner.frames_fed(), 1);
+    owner.rig.worker.tick(at_ms(25));
+    assert_eq!(owner.marks(), []);
+    owner.rig.worker.tick(at_ms(26));
+    assert_eq!(owner.marks(), [false; 4]);
 }
 
 #[test]
