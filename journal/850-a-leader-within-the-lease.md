@@ -29,6 +29,18 @@ The log line now comes only after a real store has taken the write. We did not h
 | 100, the leader's is killed | 186 | 65 | 89 | 615, 409, 513 |
 | 100, it is cut off | 131 | 27 | 109 | 687, 486, 616 |
 | 100, its zone, with etcd's leader | 256 | 115 | 158 | 1180, 1089, 1184 |
+| 600, a machine | 787 | 24 | 70 | |
+| 600, the leader's is killed | 763 | 80 | 259 | |
+| 600, it is cut off | 703 | 31 | 254 | |
+| 600, its zone, with etcd's leader | 717 | 81 | 260 | |
+
+At 600 ms the rollback began after 0.59 to 0.69 s. With followers, shards of 42 MB and 400,000 operations a second, the short lease gave [the manual's table](../docs/scaling.md#a-short-lease). Two of its five faults missed 200 ms: their rollbacks began at 0.12 and 0.13 s, and the rest came after.
+When that zone returned, others' reads waited up to 358 ms and commits 500, which we did not explain. The same run at 600 ms gave 757 to 989 ms, but other work had by then taken so much of the cores that replies took seconds before any fault.
+At three times the peak, by the native client and by plain commands, the short lease caused no rollback, restart, change of leader or sick machine (`overload.py`). The worst silence of a live machine in the table's run was 28 ms, and the worst renewal 154 ms, so some leases did lapse briefly.
+
+**Relays.** A zone takes a third of the relays with it. A worker noticed that of its link to a standby only 700 ms after it had left the leader, so in a large cluster the claim could lack its witnesses for a second, at any lease.
+Now, once a renewal is late, each link through a relay must bring an echo within a quarter of a lease. In the simulator no renewal then takes over 200 ms at the short lease, or lapses at the default, and without the check some do.
+A link that is always that slow is checked only once.
 
 **Cost.** A leader that stalls for a third of a lease is replaced, where it had 450 ms. That costs no rollback, but every worker joins again, and what the leader knew of sick machines is lost.
 So a standby allows 50 µs more for each worker, and one that has lately lost the lead of a large cluster allows a lease and a half more, and then three times that.

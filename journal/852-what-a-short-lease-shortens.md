@@ -16,3 +16,4 @@ So nothing changes at the default, and a long lease still lengthens everything. 
 The first costs a failover beyond a lease, and the second a pause. Both include the gap between renewals, so they are about a sixth of the lease in a calm cluster. Compare them at the lease that you mean to use.
 
 **Tests.** `a_short_lease_takes_no_held_up_worker_for_dead`, which fails if the leader's waits count in leases. The unit test of those waits now uses a lease of 600 ms in place of 500, so the supervisor's 3 s are five leases and not six.
+`a_node_whose_disk_stays_full_is_tried_ever_less_often_and_is_used_again_once_mended` had used a lease of 200 ms to shorten those waits. It now has the default, and runs three times as long.

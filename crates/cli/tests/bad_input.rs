@@ -376,7 +376,7 @@ fn pause_and_stop_a_worker_with_the_only_copy(on_crash: &str) {
     await_problem(&cluster, ".snap: No space");
     std::thread::sleep(Duration::from_millis(500));
 
-    // A supervisor kills a worker that has stood still for 17 leases, or for half a second.
+    // A supervisor kills a worker that has stood still for ten seconds, or for half a second.
     signal(worker, Signal::STOP);
     std::thread::sleep(Duration::from_secs(5));
     let stat = || fs::read_to_string(format!("/proc/{worker}/stat")).expect("it is not killed");

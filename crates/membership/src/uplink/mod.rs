@@ -36,6 +36,9 @@ const HELD_UP_AFTER: Duration = Duration::from_millis(250);
 const FOREIGN_TIMEOUT: Duration = Duration::from_secs(2);
 /// A message that is leaving anyway carries a renewal that is due within this share of a lease.
 const EARLY_RENEWAL_SHARE_OF_LEASE: u32 = 10;
+/// A relay gets this share of a lease to bring an echo, and longer in a cluster that may all ask at once.
+const CHECK_SHARE_OF_LEASE: u32 = 4;
+const CHECK_PER_NODE: Duration = Duration::from_micros(100);
 /// A worker that has had no leader for this long says so, and this often.
 const LEADERLESS_AFTER: Duration = Duration::from_secs(5);
 const LEADERLESS_EVERY: Duration = Duration::from_millis(250);
@@ -70,6 +73,9 @@ pub struct Uplink {
     /// When the oldest renewal was sent that the leader has answered none since. Its other messages
     /// do not count, for a link can stall one way only.
     unanswered_since: Option<Time>,
+    /// Whether the relays have been checked since the last grant, and whether one has failed since the last quick one.
+    has_checked_relays: bool,
+    has_left_relay: bool,
     /// When it is next to say that it has no leader.
     leaderless_at: Option<Time>,
     chores_done_at: Time,
@@ -212,7 +218,10 @@ impl Uplink {
 
     /// Keeps a link to every coordinator.
     pub fn tick(&mut self, now: Time, view: Option<&View>, is_stopping: bool, links: &mut Links) {
+        // A turn may have been long, so only what was overdue before it counts.
+        let read_at = self.chores_done_at;
         self.note_hold_up(now);
+        self.check_relays(now, view, links);
         self.leave_silent_leader(now, view, links);
         self.review_foreign(now, view);
         self.tell_if_leaderless(now, links);
@@ -226,7 +235,11 @@ impl Uplink {
             if let Some(indirect) = is_hurried.then(|| route.take_indirect()).flatten() {
                 links.close(indirect);
             }
-            if let Some(stale) = route.take_stale(now, has_leader, !relays.is_empty()) {
+            let mute = route.take_mute(read_at).inspect(|_| reached("worker: leaves a mute relay"));
+            self.has_left_relay |= mute.is_some();
+            if let Some(stale) =
+                mute.or_else(|| route.take_stale(now, has_leader, !relays.is_empty()))
+            {
                 links.close(stale);
                 self.leader.take_if(|leader| *leader == stale);
             }
@@ -239,6 +252,21 @@ impl Uplink {
                 self.routes[index].dial(now, relays, &taken);
                 self.routes[index].link = Some(self.open_route(now, index, links));
             }
+        }
+    }
+
+    /// The machine that is lost may be a relay, or several may have gone with the leader. So once a renewal is late, each
+    /// link through a relay must bring an echo, or the next relay is taken in time for a standby's claim.
+    fn check_relays(&mut self, now: Time, view: Option<&View>, links: &mut Links) {
+        let Some(view) = view.filter(|_| !self.has_checked_relays) else { return };
+        let pace = view.settings.lease.min(Settings::MAX_PACING_LEASE);
+        let for_size = CHECK_PER_NODE * view.layout.nodes.len() as u32;
+        let is_late = |since| now - since > pace / RENEWALS_PER_LEASE + for_size;
+        if self.unanswered_since.is_some_and(is_late) && !planted("a late grant checks no relay") {
+            self.has_checked_relays = true;
+            let by = now + pace / CHECK_SHARE_OF_LEASE + for_size;
+            let checked = self.routes.iter_mut().filter_map(|route| route.begin_check(by));
+            links.broadcast(checked, &NodeToCoordinator::Ping(now));
         }
     }
 
@@ -487,6 +515,9 @@ impl Uplink {
     fn handle_grant(&mut self, now: Time, renewal: RenewalRequest, lease: Duration) {
         self.lease.handle_grant(now, renewal, lease);
         self.unanswered_since = None;
+        // On a link that is always this slow, every check would fail.
+        self.has_left_relay &= now - renewal.sent > lease / CHECK_SHARE_OF_LEASE;
+        self.has_checked_relays = self.has_left_relay;
         self.lag.handle_grant(now, now - renewal.sent, lease);
         self.is_urgent_renewal_out &= renewal.number + 1 < self.next_renewal;
     }

@@ -61,6 +61,8 @@ pub(super) struct Route {
     mute_relays: usize,
     /// When the link's relay must have answered by, if it has not yet.
     answer_by: Option<Time>,
+    /// When the link must have brought an echo by, if it is being checked.
+    echo_by: Option<Time>,
     /// Links through relays since one last brought an echo.
     dead_ends: u32,
     /// Whether a probe has had its echoes since then, and no direct link has failed after it.
@@ -89,6 +91,7 @@ impl Route {
             next_relay: 0,
             mute_relays: 0,
             answer_by: None,
+            echo_by: None,
             dead_ends: 0,
             is_probed: false,
             probe_echoes: 0,
@@ -112,7 +115,21 @@ impl Route {
         self.redial_at = self.redial_at.map(|at| at.max(now + SHOW_TIMEOUT));
     }
 
+    /// The link on which to ask for an echo, if a relay carries it and has answered before.
+    pub fn begin_check(&mut self, by: Time) -> Option<Link> {
+        let link = self.link.filter(|_| self.way == Way::Relayed && self.answer_by.is_none())?;
+        self.echo_by = Some(by);
+        Some(link)
+    }
+
+    /// Takes the link if it had failed its check when the links were last read.
+    pub fn take_mute(&mut self, read_at: Time) -> Option<Link> {
+        self.echo_by.take_if(|by| *by <= read_at)?;
+        self.link.take()
+    }
+
     pub fn handle_echo(&mut self, now: Time) {
+        self.echo_by = None;
         if self.way != Way::Probe {
             (self.dead_ends, self.is_probed, self.trials) = (0, false, 0);
             return;
@@ -195,6 +212,7 @@ impl Route {
             (self.is_probed, self.dead_ends) = (false, DEAD_ENDS_PER_PROBE - 1);
         }
         (self.way, self.probe_echoes, self.echo_at) = (self.next_way(relays.len()), 0, None);
+        self.echo_by = None;
         self.answer_by = (self.way == Way::Relayed).then_some(now + TAKEOVER_TIMEOUT);
         let first = if self.way == Way::Direct { FIRST_REDIAL } else { FIRST_RELAYED_REDIAL };
         self.redial_at = Some(now + first * (1 << self.dials.min(MAX_REDIAL_DOUBLINGS)));

@@ -289,13 +289,12 @@ fn a_refill_sends_its_receipts_in_full_chunks() {
 #[test]
 fn a_node_whose_disk_stays_full_is_tried_ever_less_often_and_is_used_again_once_mended() {
     let world = &mut cluster_with(0, 4, 2, 1, |shape| {
-        (shape.settings.shards, shape.settings.lease) = (8, Duration::from_millis(200));
-        (shape.max_think_us, shape.roaming) = (400_000, 8);
+        (shape.settings.shards, shape.max_think_us, shape.roaming) = (8, 400_000, 8);
         (shape.max_latency_us, shape.max_store_us) = (1000, 400);
     });
     world.env.machines[1].disk.set_full(true);
     let (mut tried_at_s, mut had_copies) = (Vec::new(), true);
-    for second in 0..100 {
+    for second in 0..300 {
         play(world, 1000);
         let has_copies = copies_on(world, 1) > 0;
         tried_at_s.extend((has_copies && !had_copies).then_some(second));
@@ -306,7 +305,7 @@ fn a_node_whose_disk_stays_full_is_tried_ever_less_often_and_is_used_again_once_
 
     world.env.machines[1].disk.heal();
     settle(world).unwrap();
-    play(world, 90_000);
+    play(world, 270_000);
     assert!(status(world).shards.iter().any(|shard| shard.placement.owner == NodeId(1)));
     finish(world).unwrap();
 }

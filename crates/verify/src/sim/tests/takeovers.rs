@@ -17,12 +17,26 @@ const DEFAULT_LEASE: Duration = Duration::from_millis(600);
 
 /// Six nodes in three zones, on the network and disks of one data centre. The store gets only notes of their commits.
 fn six_nodes(seed: u64, lease: Duration) -> World {
+    six_nodes_with(seed, lease, false)
+}
+
+fn six_nodes_with(seed: u64, lease: Duration, has_relays: bool) -> World {
     cluster_with(seed, 6, 2, 3, |shape| {
+        shape.is_large = has_relays;
         (shape.zones, shape.settings.shards, shape.roaming) = (&[0, 1, 2], 12, 12);
         (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (500, 2000, 4000);
         (shape.settings.lease, shape.has_mirrors) = (lease, true);
         (shape.retune, shape.store_bytes_per_swap) = (|_| Default::default(), 0);
     })
+}
+
+/// From the other nodes and the store. Gives its nodes.
+fn cut_off_zone_of(world: &mut World, host: Host) -> Vec<Host> {
+    let zone = world.env.zone_around(host);
+    for other in (0..6).filter(|host| !zone.contains(host)).chain([STORE_HOST]) {
+        world.env.network.cuts.extend(zone.iter().flat_map(|&it| [(it, other), (other, it)]));
+    }
+    zone
 }
 
 fn end(world: &mut World) -> Outcome {
@@ -75,6 +89,28 @@ fn it_does_so_while_the_store_elects_a_leader_of_its_own() {
     });
 }
 
+/// Each zone has a relay, and the survivors reach the next leader through the lost one as often as not.
+#[test]
+fn workers_leave_the_relays_that_were_lost_with_the_leader() {
+    let story = |seed, lease: Duration| {
+        let world = &mut six_nodes_with(seed, lease, true);
+        allow_rollbacks(world);
+        let zone = cut_off_zone_of(world, leader(world));
+        play(world, 3000);
+        let mut calls = status(world).close_calls();
+        calls.retain(|node, _| !zone.contains(&node.0.into()));
+        if calls.values().any(|it| it.renewal > lease.max(2 * SHORT_LEASE)) {
+            return Err(format!("some stopped answering: {calls:?}"));
+        }
+        world.env.network.cuts.clear();
+        end(world)
+    };
+    for lease in [SHORT_LEASE, DEFAULT_LEASE] {
+        (0..6).try_for_each(|seed| story(seed, lease)).unwrap();
+        guards_in_some_seed("a late grant checks no relay", |seed| story(seed, lease));
+    }
+}
+
 /// Afterwards the store shows once more if every disk goes back.
 #[test]
 fn commits_pass_a_store_that_stalls_and_it_catches_up_under_the_same_leader() {
@@ -120,12 +156,9 @@ fn a_coordinator_that_returns_leaves_a_sound_leader_alone() {
     guards_in_some_seed("a claim overlooks a leader's grants", |seed| {
         let world = &mut six_nodes(seed, DEFAULT_LEASE);
         allow_rollbacks(world);
-        let (first, zone) = (leader(world), world.env.zone_around((leader(world) + 1) % 3));
+        let first = leader(world);
+        let zone = cut_off_zone_of(world, (first + 1) % 3);
         let cut_coordinators = [(first, zone[0]), (zone[0], STORE_HOST)];
-        for other in (0..6).filter(|host| !zone.contains(host)) {
-            world.env.network.cuts.extend(zone.iter().flat_map(|&it| [(it, other), (other, it)]));
-        }
-        world.env.network.cuts.extend(cut_coordinators);
         play_to_path(world, "coordinator: does without its store");
         play(world, 1000);
         // The leader's heartbeats are the last to get through.
