@@ -34,12 +34,21 @@ The figures are from `crates/gateway/tests/gateway/flood.rs`, whose worker runs 
 On real processes, on a machine that others kept busy, the first build that landed (a88f1737) still gave `INDOUBT` on the durable port when the rate fell.
 So a command's time now starts again when it gets its share, and a share that is late is cut down.
 
+## A pause in a flood
+
+After a gap, each connection is read to its end, in search of a hang-up. With 10,000 that have no end, each poll outlasted the lease and was a new gap. One pause of a second left no result at all, and 20 GB.
+
+A crowded thread now reads nobody out. It refuses the writes that it has read, as one that is short of memory already did, and the refusal draws a reset from a client that has gone.
+Reads stay bounded in each poll, and the driver says when it has been to every socket. A worker's own port bounded them before, and could take a socket that it had not reached for a silent one.
+With the same pause the flood was back to no errors within 5 s, in 760 MB.
+
 ## What it costs
 
 - In a flood, a heavy connection hears something only every 1.5 s or so. Shorter rounds would mean shorter batches.
 - A library that gives no name, or has no timeout for a whole write, is not read far ahead while it is paced. On the fast port only 512 connections of a thread are.
   Reading ahead for all of 10,000 that called themselves redis-py took 2.4 GB, and some were served once in six seconds.
 - On the session and durable ports those libraries are always read, and their excess is refused after 2.5 s, as before. Otherwise they would send a pipeline twice.
+- After a pause in a flood, each heavy connection has a share or two of writes refused with `INDOUBT`, though they did not run here.
 - If a round takes over 4.5 s, a stock client may have given up, so its writes are refused with `INDOUBT`. That needs a cluster that cannot run one command for each connection in that time.
 - One slow shard can fill the window, and so slow heavy connections that never use it. Light ones do not queue.
 

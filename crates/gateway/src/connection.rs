@@ -31,6 +31,8 @@ use crate::thread::{Claimant, Flow, Holdings, LAST_INPUT_DELAY, Purpose, ROOM_PO
 const PROMPT_READ: Duration = Duration::from_millis(50);
 /// How long replies may wait for the rest of their pipeline, so as to share one write with it.
 const MAX_CORK: Duration = Duration::from_millis(2);
+/// The same for those of a share, which has queued for far longer.
+const MAX_SHARE_CORK: Duration = Duration::from_millis(50);
 const MAX_CORKED_BYTES: usize = 16 << 10;
 
 pub struct Connection {
@@ -319,23 +321,26 @@ impl Connection {
     #[inline]
     fn cork(&mut self, now: Time) {
         let conversation = &self.conversation;
-        let (is_mid_pipeline, since) = match (conversation.transaction(), conversation.port()) {
+        let (is_mid_pipeline, limit) = match (conversation.transaction(), conversation.port()) {
             // If its connection broke once `MULTI` was answered, a library would send the rest again
             // without it, and they would run singly.
             (Some(transaction), _) if conversation.client.may_resend() => {
-                (true, transaction.opened_at)
+                (true, transaction.opened_at + MAX_CORK)
             }
             (_, Port::Session) => {
-                (conversation.is_session_busy() && !self.input.bytes().is_empty(), now)
+                (conversation.is_session_busy() && !self.input.bytes().is_empty(), now + MAX_CORK)
+            }
+            (_, Port::Fast) if self.flow.runs_share() => {
+                (conversation.queue().awaits_workers(), now + MAX_SHARE_CORK)
             }
             (_, Port::Fast) => {
                 let arrived = *self.input_at.get_or_insert(now);
-                (self.is_one_pipeline && conversation.queue().awaits_workers(), arrived)
+                (self.is_one_pipeline && conversation.queue().awaits_workers(), arrived + MAX_CORK)
             }
             (_, Port::Durable) => (false, now),
         };
         let is_worthwhile = (1..MAX_CORKED_BYTES).contains(&self.output().len());
-        let until = self.corked_until.unwrap_or(since + MAX_CORK);
+        let until = self.corked_until.unwrap_or(limit);
         self.corked_until = (is_mid_pipeline && is_worthwhile && now < until).then_some(until);
     }
 

@@ -32,5 +32,7 @@ pub use client::STOP_TIMEOUT;
 pub use command::{Port, Ports, WORKER_PORT_SHIFT};
 pub use connection::Contact;
 pub use machine::Gateway;
-pub use thread::{ConnectionId, GatewayConfig, HANDOVER_SPAN, Home, Host, Shared, Tag};
+pub use thread::{
+    ConnectionId, GatewayConfig, HANDOVER_SPAN, Home, Host, MAX_READ_BYTES_PER_POLL, Shared, Tag,
+};
 pub use users::{Edit, UserFile, Users};

@@ -28,8 +28,8 @@ use crate::command::Port;
 use crate::connection::Connection;
 use crate::conversation::Conversation;
 use crate::thread::{
-    CommandCount, ConnectionId, FairQueue, Gaps, GatewayConfig, Holdings, Home,
-    MAX_READ_BYTES_PER_POLL, MAX_SHARE_BYTES, Share, Shared, Sources, Tag, Topics, Turn,
+    CommandCount, ConnectionId, FairQueue, Gaps, GatewayConfig, Holdings, Home, MAX_SHARE_BYTES,
+    Share, Shared, Sources, Tag, Topics, Turn,
 };
 
 /// A client that has neither read nor written for this long loses its connection, if its unread
@@ -287,14 +287,16 @@ impl Gateway {
     pub fn wants_input(&self, id: ConnectionId) -> bool {
         let connection = self.connection(id);
         connection.wants_input()
-            && !(connection.flow.is_queued() && self.holdings.is_nearly_full_of_input())
+            && !(self.holdings.is_nearly_full_of_input()
+                && connection.flow.is_queued()
+                && connection.reads_far())
     }
 
-    /// The most that should be read of all clients between two polls. After a gap, all that has come
-    /// must be read, since a hang-up may lie behind it.
+    /// Says whether some client that had input has yet to be read once, as [`MAX_READ_BYTES_PER_POLL`](crate::MAX_READ_BYTES_PER_POLL) may
+    /// cause. Its silence then shows nothing.
     #[inline]
-    pub fn read_bytes_per_poll(&self, now: Time) -> usize {
-        if self.gaps.suspects(Time(0), now) { usize::MAX } else { MAX_READ_BYTES_PER_POLL }
+    pub fn set_mid_pass(&mut self, is_so: bool) {
+        self.gaps.is_mid_pass = is_so;
     }
 
     /// The most that one read of it should bring.

@@ -66,6 +66,11 @@ impl Sightings {
     }
 }
 
+/// In a flood, connections have no end to be read to.
+fn has_room_to_read_out(turn: &Turn) -> bool {
+    turn.holdings.admits_read_ahead() && turn.share.is_none()
+}
+
 impl Connection {
     pub fn note_hang_up(&mut self) {
         self.sightings.has_hung_up = true;
@@ -100,14 +105,15 @@ impl Connection {
 
     #[cold]
     fn read_out(&mut self, turn: &Turn) -> bool {
-        let (now, &Gaps { poll, noticed_in, absence, .. }) = (turn.now.time, turn.gaps);
+        let (now, &Gaps { poll, read_through, noticed_in, absence, .. }) =
+            (turn.now.time, turn.gaps);
         if turn.gaps.suspects(self.sightings.opened_at, now) {
             if std::mem::take(&mut self.sightings.has_new_input) {
                 self.sightings.last_input_in = poll;
             }
-            self.sightings.read_out = turn.holdings.admits_read_ahead().then(ReadOut::default);
+            self.sightings.read_out = has_room_to_read_out(turn).then(ReadOut::default);
             match self.presence() {
-                Presence::There if poll == self.sightings.last_input_in.max(noticed_in) => {
+                Presence::There if read_through <= self.sightings.last_input_in.max(noticed_in) => {
                     return true;
                 }
                 Presence::Unknown if self.sightings.read_out.is_none() => {
@@ -128,7 +134,7 @@ impl Connection {
     #[cold]
     fn review_delay(&mut self, turn: &Turn) {
         let (now, Sightings { read_out, awaited_until, .. }) = (turn.now.time, &mut self.sightings);
-        if !turn.holdings.admits_read_ahead() {
+        if !has_room_to_read_out(turn) {
             *read_out = None;
             if now < *awaited_until && self.presence() == Presence::Unknown {
                 self.refuse_unread_writes(turn);
@@ -143,7 +149,9 @@ impl Connection {
     }
 
     /// It cannot be read to its end. If its client has gone, the refusals will draw a reset.
+    /// So the first of them does not wait for a share.
     pub(super) fn refuse_unread_writes(&mut self, turn: &Turn) {
+        self.flow.admit_one();
         self.conversation.client.note_absence(turn, Duration::MAX, turn.now.time + RESET_DELAY);
     }
 }

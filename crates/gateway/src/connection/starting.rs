@@ -116,6 +116,10 @@ impl Connection {
             Some(Err(Wait::ForEarlier)) => {}
             Some(Ok(step)) => {
                 self.take_command();
+                // Writes that are refused as too late take nothing from the workers.
+                if turn.may_be_given_up && self.conversation.is_idle() {
+                    self.flow.admit_one();
+                }
                 if let Step::Run(mut run) = step {
                     while self.extend(turn, &mut run) {
                         self.take_command();

@@ -66,6 +66,8 @@ pub struct Flow {
     queued: Option<Queued>,
     /// It has left the queue since its last turn.
     has_waited: bool,
+    /// Some of what it has at the workers is from a share.
+    runs_share: bool,
     /// Whether it would be one of the [`MAX_FAR_READERS`], and whether it is.
     pub wants_to_read_far: bool,
     reads_far: bool,
@@ -90,6 +92,10 @@ impl Flow {
         is_admitted
     }
 
+    pub fn admit_one(&mut self) {
+        self.credit_bytes = self.credit_bytes.max(1);
+    }
+
     #[inline]
     pub fn note_started(&mut self, bytes: usize) {
         self.credit_bytes = self.credit_bytes.saturating_sub(bytes);
@@ -112,6 +118,11 @@ impl Flow {
     #[inline]
     pub fn may_read_far(&self) -> bool {
         self.reads_far
+    }
+
+    #[inline]
+    pub fn runs_share(&self) -> bool {
+        self.runs_share
     }
 
     #[inline]
@@ -186,7 +197,8 @@ impl FairQueue {
         let started = std::mem::take(&mut flow.started);
         let added = started.commands + started.bytes / BYTES_PER_COMMAND;
         flow.bytes_each = started.bytes.checked_div(added).unwrap_or(flow.bytes_each);
-        let finished = (flow.load + added).saturating_sub(load);
+        // What was answered as it started, or refused, shows nothing about the workers.
+        let finished = (flow.load + added).saturating_sub(load).min(flow.load);
         self.finished.commands += finished;
         self.finished.bytes += finished * flow.bytes_each;
         let before = if flow.in_window.0 == self.window_number { flow.in_window.1 } else { 0 };
@@ -199,7 +211,7 @@ impl FairQueue {
         }
         let is_busy = load > 0 || flow.is_queued();
         self.busy = self.busy - usize::from(flow.is_busy) + usize::from(is_busy);
-        flow.is_busy = is_busy;
+        (flow.is_busy, flow.runs_share) = (is_busy, flow.runs_share && load > 0);
         if flow.wants_to_read_far || flow.reads_far {
             let others = self.far_readers - usize::from(flow.reads_far);
             flow.reads_far = flow.wants_to_read_far && others < MAX_FAR_READERS;
@@ -228,7 +240,7 @@ impl FairQueue {
     pub fn grant(&mut self, id: ConnectionId, flow: &mut Flow, op_timeout: Duration) {
         let Queued { since, finish, credit_bytes } = flow.queued.take().expect("it was next");
         self.waiting.remove(&(finish, id));
-        (self.virtual_time, self.open_at) = (finish, self.now);
+        (self.virtual_time, self.open_at, flow.runs_share) = (finish, self.now, true);
         // It is halved for each tenth of a timeout past the usual wait.
         let lateness = (self.now - since).saturating_sub(op_timeout * 3 / 5);
         let part = (-lateness.div_duration_f64(op_timeout / 10)).exp2();

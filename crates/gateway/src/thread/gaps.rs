@@ -39,6 +39,11 @@ pub enum Touch {
 pub struct Gaps {
     pub touch: Touch,
     pub poll: Poll,
+    /// Every socket that had input at this one has been read since.
+    pub read_through: Poll,
+    /// The driver may take several polls to read each such socket once. This is the first of those.
+    pass_began: Option<Poll>,
+    pub is_mid_pass: bool,
     /// The one after which the latest gap was noticed. It may itself have come before that gap.
     pub noticed_in: Poll,
     /// For how long the gateway had then not run.
@@ -56,6 +61,12 @@ impl Gaps {
     #[inline]
     pub fn review(&mut self, now: Now, core: &mut Core<Tag>) -> bool {
         self.poll.0 += 1;
+        let began = self.pass_began.take().unwrap_or(self.poll);
+        if self.is_mid_pass {
+            self.pass_began = Some(began);
+        } else {
+            self.read_through = began;
+        }
         let Some(lease) = lease(core) else { return false };
         let (lag, absence) = (core.view_lag(now), core.absence(now).filter(|_| !self.is_waking));
         self.is_waking = absence.is_some();

@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidemark_command::Reply;
-use tidemark_dpr::Time;
-use tidemark_gateway::{ConnectionId, Port};
+use tidemark_gateway::{ConnectionId, MAX_READ_BYTES_PER_POLL, Port};
 use tidemark_proto::Outcome;
 
 use crate::rig::Rig;
@@ -54,7 +53,7 @@ impl Flood {
         let mut read_bytes = 0;
         for _ in 0..senders.len() {
             let (id, command) = &senders[0];
-            if read_bytes < rig.gateway.read_bytes_per_poll(Time(u64::MAX)) {
+            if read_bytes < MAX_READ_BYTES_PER_POLL {
                 if rig.gateway.wants_input(*id) {
                     let count = (rig.gateway.read_bytes(*id) / command.len()).max(1);
                     rig.gateway.handle_input(*id, &command.repeat(count));
@@ -136,6 +135,41 @@ fn a_flood_of_large_values_is_not_read_into_memory_while_the_cluster_stalls_now_
     let unrun = flood.read - flood.rig.ran;
     assert_eq!(flood.errors, 0);
     assert!(unrun < 4 * ids.len(), "{unrun} commands were read ahead");
+}
+
+#[test]
+fn a_flood_is_not_read_into_memory_after_a_pause_and_goes_on() {
+    let (mut flood, ids) = flood(1000, Port::Fast);
+    let rate: usize = flood.run(2, &ids).iter().sum();
+    flood.rig.set_lease_ms(600);
+    flood.rig.pass_ms(1000);
+    flood.run(1, &ids);
+    let waiting = flood.read - flood.rig.ran - flood.errors;
+    assert!(waiting < 4 * rate, "{waiting} commands were read ahead");
+    // What was read just after the pause is refused, since its clients may have left.
+    flood.run(3, &ids);
+    let errors = flood.errors;
+    assert!(flood.run(3, &ids).iter().sum::<usize>() >= rate * 8 / 10);
+    assert_eq!(flood.errors, errors);
+}
+
+#[test]
+fn after_a_pause_no_write_runs_until_the_driver_has_been_to_every_socket() {
+    let mut rig = Rig::new();
+    rig.set_lease_ms(600);
+    let id = rig.connect_stock(Port::Fast);
+    rig.settle();
+    rig.gateway.set_mid_pass(true);
+    rig.gateway.handle_input(id, b"INCR {b}\n");
+    for ms in [1000, 0, 0, 100, 100, 100] {
+        rig.pass_ms_without_timeouts(ms);
+        rig.turn();
+    }
+    assert!(!rig.has_requests(), "its hang-up may be unread");
+    rig.gateway.set_mid_pass(false);
+    rig.confirm();
+    rig.pass_ms(200);
+    assert_eq!(rig.requests(), [["incr"]]);
 }
 
 #[test]
