@@ -30,6 +30,7 @@ The figures are from `crates/gateway/tests/gateway/flood.rs`, whose worker runs 
 | And shares go by what has finished, not by what has started | 882. Kept all the same, since a stall then shrinks the shares |
 | And a command's time starts again whenever an earlier one is answered | 5,460. A wrong guess, and removed |
 | A KiB counts as a command, in place of 4 KiB | None. The window had been 64 MiB, which took 0.75 s to drain, and a lane's batches wait for each other |
+| A place in the queue goes by bytes | Nine connections that queued while shares were large waited for 6 s once they were small, and had 2,908 writes refused. It now goes by the part of a share, and all that want half or more keep their order |
 
 On real processes, on a machine that others kept busy, the first build that landed (a88f1737) still gave `INDOUBT` on the durable port when the rate fell.
 So a command's time now starts again when it gets its share, and a share that is late is cut down.

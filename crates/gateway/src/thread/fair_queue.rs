@@ -7,7 +7,7 @@
 //! A share is what the thread has finished in the last half of a timeout, divided among its busy
 //! connections. So each hears something that often, and its batches are as long as that allows.
 //! If the rate falls, those that have waited for longer get less, so that the rest do not wait longer still.
-//! The order is that of self-clocked fair queueing: one that asks for a tenth as much waits a tenth as long.
+//! The order is that of self-clocked fair queueing: one that asks for less waits less long.
 //!
 //! Commands for a shard that is down would hold the window shut. So those of a connection that waits for
 //! such a shard do not count towards it. Nor do any, once it has been shut for [`MAX_SHUT`]. They then
@@ -136,6 +136,11 @@ impl Flow {
     }
 }
 
+/// As much as a connection is read ahead.
+fn most_credit(share: Work) -> usize {
+    share.bytes * 3 / 2
+}
+
 #[derive(Default)]
 pub struct FairQueue {
     /// By when each would finish its share, if all were served a byte at a time.
@@ -223,9 +228,11 @@ impl FairQueue {
     fn enqueue(&mut self, id: ConnectionId, flow: &mut Flow, held_bytes: usize) {
         let share = self.share();
         if flow.may_queue(share) {
-            // Shares change, and what was read for one should not wait for two.
-            let credit_bytes = held_bytes.min(2 * share.bytes);
-            let finish = self.virtual_time + credit_bytes as u64;
+            // Its place goes by the part of a share that it wants, since shares may shrink meanwhile. All that
+            // are read as far ahead as they may be go in the order in which they came.
+            let credit_bytes = held_bytes.min(most_credit(share));
+            let part = credit_bytes.min(share.bytes / 2) * MAX_SHARE_BYTES / share.bytes;
+            let finish = self.virtual_time + part as u64;
             flow.queued = Some(Queued { since: self.now, finish, credit_bytes });
             self.waiting.insert((finish, id));
         }
@@ -239,6 +246,7 @@ impl FairQueue {
 
     pub fn grant(&mut self, id: ConnectionId, flow: &mut Flow, op_timeout: Duration) {
         let Queued { since, finish, credit_bytes } = flow.queued.take().expect("it was next");
+        let credit_bytes = credit_bytes.min(most_credit(self.share()));
         self.waiting.remove(&(finish, id));
         (self.virtual_time, self.open_at, flow.runs_share) = (finish, self.now, true);
         // It is halved for each tenth of a timeout past the usual wait.
