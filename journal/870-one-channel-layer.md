@@ -30,7 +30,7 @@ existing bound on unsent replies sees it.
 So credit and closes clear the count of batches.
 
 **Cost.** A broadcast to a relay's workers takes seven bytes for each, where a bundle took about three. A tunnel is now written in rounds, so under load each hop adds up to one.
-What a coordinator broadcasts waits for no credit. The layer is about 800 lines, and what it replaced about 450.
+What a coordinator broadcasts waits for no credit. The layer is about 930 lines, and what it replaced about 450.
 
 **Tests changed.** All keep their limits.
 

@@ -1,6 +1,6 @@
 # 871. Two hops
 
-**Problem.** With 1,000 clients, each packet brings a worker about one request. On 32 VMs with the links and load that they would have among 1,000, 0.3.0 carried 47,000 operations a second each, of 60,000 offered.
+**Problem.** With 1,000 clients, each packet brings a worker about one request. On 32 VMs with the links and load that they would have among 1,000, 17b4b48b carried 47,000 operations a second each, of 60,000 offered.
 A trial of two hops carried all of them, but had fixed groups and intervals, no flow control and no closing.
 
 ## The rules
@@ -44,11 +44,12 @@ One quiet machine of 32 cores, which also ran the clients as threads. `scripts/m
 | | Two | 447, 535, 641 | 1.91, 1.55, 1.13 | 24, 20, 17 | 47, 37, 30 | 8,159, 7,963, 7,602 | 643, 549, 471 |
 
 - With 1,000 clients the machine was saturated either way. A rate above the offer is a backlog being cleared.
-- In the second row workers took a whole core each, probably by polling while idle. Commit time is counted from the reply, so the slower reply hides part of it.
+- With 200 clients and two hops, workers took a whole core each, probably by polling while idle. Commit time is counted from the reply, so the slower reply hides part of it.
 - On 32 VMs with 1,024 clients, at the same commit, two hops came on everywhere and held 60,000 a second each. **Commit p99 was 750 ms, against a target of 250,** and reply p99 3.7 s. Nearly all workers also throttled bytes.
 
 **A wrong guess.** At first each end set its gap by the time that its own rounds took to write. In that run a client had one trunk, so its rounds were cheap. Entries read 14,000 to 16,000 packets a second from clients, and wrote them 2,800.
-A pong now carries the entry's gap, and the client writes no more often. The figures above are from before that.
+A pong now carries the entry's gap, and the client writes no more often. The figures above are from before that. With 256 clients of eight local nodes, packets an operation fell from 1.26 to 0.54.
+Those were single runs of debug builds on an overloaded machine, with other commits between them, and reply p99 rose from 0.4 to 1.1 s.
 
 On ten local nodes with TLS and a password, 200 clients lost no answer while one worker paused for 350 ms, one was killed and one paused for 2 s. Nothing was rolled back.
 
