@@ -43,6 +43,21 @@ A crowded thread now reads nobody out. It refuses the writes that it has read, a
 Reads stay bounded in each poll, and the driver says when it has been to every socket. A worker's own port bounded them before, and could take a socket that it had not reached for a silent one.
 With the same pause the flood was back to no errors within 5 s, in 760 MB.
 
+## Measured
+
+`a_flooded_gateway_collapses.py`, on six cores of a machine whose load was 50 to 120. No quiet machine was free, so the share of the peak is uncertain. Thousands of results a second:
+
+| Build | 20 connections | 10,000 | 20 again | `INDOUBT` |
+| --- | --- | --- | --- | --- |
+| a88f1737 | 987 | 606 | 886 | None |
+| fac8c06e | 486, 373 | 212, 138 | 350, 642 | 3.6 and 10.3 |
+| e57b8ebf | 545, 386 | 300, 369 | 297, 503 | None |
+
+**The target of 80% is not shown.** The last two runs had 71% and 83% of the mean of the rates around them. Servers took 22 to 48% more processor time for each command than with 20 connections,
+since a share of 60 commands makes batches of two or three on 24 shards. The gateway's peak memory was 480 to 890 MB.
+
+Shares were uneven on real processes. Before the last change to the queue's order, connections got from 9 to 232 results in one run, and from 67 to 2,925 in another. That was not measured again.
+
 ## What it costs
 
 - In a flood, a heavy connection hears something only every 1.5 s or so. Shorter rounds would mean shorter batches.

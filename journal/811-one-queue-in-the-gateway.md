@@ -25,20 +25,35 @@ Merging the queues showed [B300](bug-B300-tokens-replies-change-places.md), in w
 
     SEEDS=3000 cargo test -p tidemark-gateway conversations -- --nocapture
 
-That output is the same, byte for byte, with the gateway of 379a4245 and with this one. It has no worker's port and no stop. The simulator, the other tests and the bugs' cases cover those.
+That output is the same, byte for byte, with the gateway of 379a4245 and with that of 4b2f654f. It stayed so until 71c32c15 let the client have more batches in flight, and was not compared after that. It has no worker's port and no stop. The simulator, the other tests and the bugs' cases cover those.
 
 Two things differ on purpose at a worker's port: B300, and a connection's first command, which no longer goes the short way.
 
+## What it costs
+
+The gateway's user time for each command, in ns, under `redis-benchmark`, with one copy. The two builds ran at the same time on a machine whose load was over 100, and the second has other changes to the client too.
+
+| | 379a4245 | e57b8ebf |
+| --- | --- | --- |
+| Fast port, 200 connections with one request each | 4,166, 5,633, 3,700 | 4,766, 5,000, 3,900 |
+| Fast port, 64 deep | 728, 888, 644 | 764, 860, 676 |
+| Durable port, 256 deep | 685, 740, 585 | 680, 715, 615 |
+| Session port, 64 deep | 2,733, 3,466, 3,083 | 3,283, 3,916, 3,050 |
+| Tokens, one request each | 4,500, 5,450, 5,550 | 4,900, 5,850, 6,650 |
+
+**The last two rows may be about 10% dearer.** Their profiles show no one cause. A worker's own port was not timed.
+
 ## The crate is not shorter
 
-The aim was 1,500 fewer lines. It went from 14,553 to 15,455. The flood's fix and held tokens added about 600. The restructuring itself added 320: accessors, each layer's list of exports, and imports.
+The aim was 1,500 fewer lines. It went from 14,553 to 15,507. The flood's fix and held tokens added about 650. The restructuring itself added 320: accessors, each layer's list of exports, and imports.
 
 The estimate took the four paths for copies of each other. They are not. Plain commands run again after a rollback, a session halts, and a token is told. Each has its own order of errors, which clients can see.
 What the three queues shared was about 100 lines. Most of the rest is one rule for one library's way of resending, each with a test on the real library. The crate gets much shorter only if some of those promises go.
 
 ## Left to do
 
-1. A subscriber's replies still wait for confirmation beside the queue, since messages join them there. They could be a fourth `Release`.
-2. `conversation/` is private as a whole, but its 25 files still share its fields. The own session's five, and the transaction's five, could each be a type.
-3. `senior` and `look` are still riddles. The coordinator's timeouts, the circle in `leader/`, and token format 3 were not touched.
-4. No speed work was done. Profiles are flat: with one request in flight, the kernel has 62% of a gateway's time, and no function of ours over 3%.
+1. Time the session port and tokens on a quiet machine, at 4b2f654f and its parent.
+2. A subscriber's replies still wait for confirmation beside the queue, since messages join them there. They could be a fourth `Release`.
+3. `conversation/` is private as a whole, but its 25 files still share its fields. The own session's five, and the transaction's five, could each be a type.
+4. `senior` and `look` are still riddles. The coordinator's timeouts, the circle in `leader/`, and token format 3 were not touched.
+5. No speed work was done. Profiles are flat: with one request in flight, the kernel has 62% of a gateway's time, and no function of ours over 3%.
