@@ -49,7 +49,7 @@ So a standby allows 50 µs more for each worker, and one that has lately lost th
 
 **Left, in order of worth.**
 
-1. Run a short lease on many machines. Renewals and heartbeats are six times as many, and nothing here was run with relays on real processes.
+1. Mend [D340](bug-D340-full-link-under-a-short-lease.md), and then run a short lease on many machines. Renewals and heartbeats are six times as many, and nothing here was run with relays on real processes.
 2. The fault runner starts its clusters with `up`, which never does without etcd. So on real processes only `failover.py` and the bugs' cases reach 851.
 3. A standby that has heard no leader still takes ten seconds to do without etcd. The witnesses' check could replace `leaderless.rs` and that wait.
 4. A cluster keeps the longest lease that it has had, so an existing one cannot try a shorter one.

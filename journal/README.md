@@ -1099,3 +1099,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | B188 | [The page and `/health` pass over a dead node](bug-B188-health-passes-over-a-dead-node.md) |
 | B189 | [The page gives false figures in an outage](bug-B189-the-page-in-an-outage.md) |
 | D235 | [No probe tells a load balancer that a node is cut off](bug-D235-no-probe-for-a-cut-off-node.md) |
+| D340 | [A full link looks like a dead machine under a short lease](bug-D340-full-link-under-a-short-lease.md) |

@@ -231,3 +231,21 @@ fn a_machine_that_must_throttle_what_the_others_carry_loses_its_shards() {
         ensure(!is_emptied_for_a_small_link(seed, false), "it has lost them")
     });
 }
+
+#[test]
+#[should_panic(expected = "open bug D340:")]
+fn a_full_link_costs_no_rollback_with_a_short_lease() {
+    for seed in 0..3 {
+        let world = &mut cluster_with(seed, NODES, 2, 3, |shape| {
+            (shape.settings.shards, shape.settings.lease) = (NODES, Duration::from_millis(100));
+            (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
+            shape.retune = |_| Default::default();
+        });
+        allow_rollbacks(world);
+        world.env.network.capacities.extend((0..NODES).map(|host| (host, LINK_BYTES_PER_S)));
+        add_load(world, SICK, 4, 1250, &[b"SET", &[b'x'; VALUE_BYTES]]);
+        play(world, 10_000);
+        let rollbacks = &status(world).rollbacks;
+        assert!(rollbacks.is_empty(), "open bug D340: {rollbacks:?}");
+    }
+}
