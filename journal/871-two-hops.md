@@ -61,3 +61,5 @@ On ten local nodes with TLS and a password, 200 clients lost no answer while one
 4. Threads that share I/O threads each take their own trunks to entries.
 5. Bytes that a forwarder's hub could not yet write, as during a handshake, leave after a pause with no look at the lease. Tunnels had the same gap. An owner could close it by refusing a round that is a lease late by its sender's clock.
 6. Groups ignore zones, so a request may cross twice.
+7. A forwarder has no total bound on replies that paused *gateways* leave unread, beyond each channel's window and the hub's 1 GiB for a connection. Native clients share the hub's 512 MiB.
+8. A ping waits behind a large request, so a value of many megabytes can make a client leave a sound entry and send again. After 2 s of that it goes directly.
