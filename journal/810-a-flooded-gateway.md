@@ -41,7 +41,7 @@ After a gap, each connection is read to its end, in search of a hang-up. With 10
 
 A crowded thread now reads nobody out. It refuses the writes that it has read, as one that is short of memory already did, and the refusal draws a reset from a client that has gone.
 Reads stay bounded in each poll, and the driver says when it has been to every socket. A worker's own port bounded them before, and could take a socket that it had not reached for a silent one.
-With the same pause the flood was back to no errors within 5 s, in 760 MB.
+With the same pause the flood was back to no errors within 6 s, in 760 MB.
 
 ## Measured
 
@@ -52,11 +52,20 @@ With the same pause the flood was back to no errors within 5 s, in 760 MB.
 | a88f1737 | 987 | 606 | 886 | None |
 | fac8c06e | 486, 373 | 212, 138 | 350, 642 | 3.6 and 10.3 |
 | e57b8ebf | 545, 386 | 300, 369 | 297, 503 | None |
+| The same, as the load fell to 40 | 975, 749, 1,106 | 843, 518, 939 | 902, 1,221, 1,090 | None |
 
-**The target of 80% is not shown.** The last two runs had 71% and 83% of the mean of the rates around them. Servers took 22 to 48% more processor time for each command than with 20 connections,
-since a share of 60 commands makes batches of two or three on 24 shards. The gateway's peak memory was 480 to 890 MB.
+**The target of 80% held in three runs of five.** They had 71, 83, 90, 53 and 86% of the mean of the rates around them. In the last run in which it was counted, servers took 16% more processor time
+for each command than with 20 connections, since a share makes batches of only a few commands on 24 shards.
 
-Shares were uneven on real processes. Before the last change to the queue's order, connections got from 9 to 232 results in one run, and from 67 to 2,925 in another. That was not measured again.
+A copy of that script, changed to count each connection's results, gave these for e57b8ebf. The generator is one Python thread, and was often itself short of time.
+
+| 10,000 connections | Share of the rate with 20 | Least, median and most for a connection | The gateway's peak memory |
+| --- | --- | --- | --- |
+| Fast port | 81% | 418, 712, 903 | 815 MB |
+| Durable port | 67%, 74% | 414, 564, 742 | 780 to 880 MB |
+| Reads with tokens | 75%, 39% | Within a factor of 1.9 | 770 to 900 MB |
+| Session port | 144% | 98, 105, 113 | **2.6 GB.** Each has one request in flight, so they never fill the window, and are read ahead as before |
+| Durable port, named redis-py | **0.5%** | | **6 GB.** That is [D300](bug-D300-a-flood-from-named-libraries.md) |
 
 ## What it costs
 
@@ -75,6 +84,6 @@ E41 is replies that their clients never read, and that may be the only copies of
 
 ## Left to do
 
-1. Floods of tokens and on the session port were run once each, with a generator that was itself the limit. They gave no error, but their share of the peak is unknown.
+1. D300, and pacing the session port by its number of busy connections. Then time floods on a quiet machine.
 2. A window for each shard, so that a slow one holds up only its own commands.
 3. Reading a share only when it is granted would save most of the memory, and the cache misses on input that is a second old.

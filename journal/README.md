@@ -914,6 +914,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D256 | [node-redis stays halted while its commands are long](bug-D256-node-redis-with-long-commands-stays-halted.md) |
 | D257 | [node-redis stays halted after a failed `WATCH`](bug-D257-node-redis-stays-halted-after-a-failed-watch.md) |
 | D265 | [Saved reports commit what an old disk lacks](bug-D265-saved-reports-outrun-an-old-disk.md) |
+| D300 | [A flood from redis-py or go-redis on the durable port gets little but refusals](bug-D300-a-flood-from-named-libraries.md) |
 | D207 | [A lost store is not written again if the other nodes' names were stale](bug-D207-lost-store-and-stale-names.md) |
 | E1a | [With four nodes or more, a clean stop lost answered writes](bug-E1a-owners-miss-a-stop.md) |
 | E1b | [Keepers left while blocks were still coming](bug-E1b-keepers-leave-too-soon.md) |

@@ -209,3 +209,16 @@ fn a_flood_for_a_shard_that_is_down_leaves_the_others_their_rate() {
     let after: usize = flood.run(8, &sound).iter().sum();
     assert!(after >= before * 8 / 10, "{after} a second, and {before} before");
 }
+
+#[test]
+#[should_panic(expected = "open bug D300:")]
+fn a_flood_on_the_durable_port_from_libraries_with_a_timeout_is_only_slowed() {
+    let mut flood = Flood::new();
+    let ids = flood.add(1000, Port::Durable, "{b}");
+    for &id in &ids {
+        flood.rig.say(id, "CLIENT SETINFO LIB-NAME redis-py");
+    }
+    flood.run(5, &ids);
+    let (ran, errors) = (flood.rig.ran, flood.errors);
+    assert!(errors < ran, "open bug D300: {errors} commands were refused, and {ran} ran");
+}
