@@ -43,6 +43,9 @@ A crowded thread now reads nobody out. It refuses the writes that it has read, a
 Reads stay bounded in each poll, and the driver says when it has been to every socket. A worker's own port bounded them before, and could take a socket that it had not reached for a silent one.
 With the same pause the flood was back to no errors within 6 s, in 760 MB.
 
+Someone who did not write it then flooded three ports with counters and transactions, paused the gateway for 1.6 s, and had clients hang up meanwhile. In six runs no write was repeated, reordered or overwritten.
+But with 5,000 connections on the durable port, a debug build on a machine with a load of 100 gave 1.7M `INDOUBT` and 190,000 results in the next 10 s. Another such run was clean after 16 s. The cause was not found.
+
 ## Measured
 
 `a_flooded_gateway_collapses.py`, on six cores of a machine whose load was 50 to 120. No quiet machine was free, so the share of the peak is uncertain. Thousands of results a second:
@@ -84,6 +87,6 @@ E41 is replies that their clients never read, and that may be the only copies of
 
 ## Left to do
 
-1. D300, and pacing the session port by its number of busy connections. Then time floods on a quiet machine.
+1. D300, the slow recovery from a pause on the durable port, and pacing the session port by its number of busy connections. Then time floods on a quiet machine.
 2. A window for each shard, so that a slow one holds up only its own commands.
 3. Reading a share only when it is granted would save most of the memory, and the cache misses on input that is a second old.
