@@ -27,3 +27,15 @@ It also defers writes after a pause of 150 ms, which a test forbids. It was not 
 **Too many threads on too few cores.** In memory, hardly a write was deferred, even under the short window. So the logs were persisted on time, and the commits came late after that.
 Each seal woke a thread for each shard and copy, about 380 in all, on three free cores. The coordinator and the witnesses share those cores, and a commit passes through them several times.
 Now one disk thread is woken at a time, and wakes the next once it runs. On a real disk they still all start within a few wake-ups, since each soon blocks.
+
+**That change has not been timed.** The quiet machine was not free again, and a loaded one showed only noise. So the cause is inferred from the figures above, and **the target is not shown to be met.**
+The generator has since been given fewer threads, which leaves six cores free, and followers add work for the disks' threads.
+
+**Small requests.** Their reply p99 was that of all requests: 3.4 to 6.2 ms with two copies in memory, and 0.52 with one copy. They do not wait for a deferred write of another session.
+By a profile, a loop spends an estimated 3 to 5 ms of each version on sending and receiving blocks, and [their queue](250-spreading-the-copies.md) puts that within 7 ms.
+
+**Left,** in order of worth.
+
+1. Time this workload again. `x.sh` in 75ad02d4 does, with switches for the pace of blocks and the size of a snapshot's chunks. Try 120 MB/s, growing every 20 ms.
+2. Send and receive a block without copying it, which is 3% of a loop's work. Hashing is 7%, with no wider instructions than SSE2.
+3. On a saturated disk, bound what snapshots and the copies have queued in front of a commit's syncs. Then try the short window again.

@@ -15,3 +15,5 @@ The timed build also polled without `selectors`, and had the first two words of 
 
 TypeScript's lone call is the worst gap, and was not looked into. In a crowd, ioredis's own `Command` and the garbage collector take a third.
 A token costs each call a longer request, a nested reply and its bookkeeping. Closing the gap needs the native protocol, through the C library.
+
+**A lone committed write** was timed only on the loaded machine, where medians of 1.4 to 16 ms show nothing. Its script had stopped working, since a worker now forwards a command unless asked to redirect, and is mended.
