@@ -22,6 +22,18 @@ Training plays two workloads that no figure uses, through every client, and then
 
 ## The gain
 
-No quiet run has timed it yet.
+30ab2904 was built with the profile and without. Three workers on three nodes, with two copies, ran a closed loop on a Xeon that other work overloaded. So the figure is the workers' processor time for each operation, in the order of the runs.
+
+    trial/run.py 'bin=BUILD nodes=3 workers=3 up=--shards,24,--lease-ms,3000 sessions=400000 seed=7 threads=3 couriers=0 rate=0 secs=4 warm=1 flight=4096'
+
+| µs for an operation | Without | With |
+| --- | --- | --- |
+| Native | 2.13, 1.89, 1.65 | 1.50, 1.57, 1.41 |
+| Plain commands | 1.75, 1.70 | 1.69, 1.47 |
+
+The machine's other load was falling throughout, which favours the later run of each pair. Only the last pair had its cores to itself, and there the peak rose from 1.69 to 1.98M/s. **We take the gain to be about 15%,** less than the trial's.
+
+On 32 vCPUs the host was busy for all but one run, so no pair there can be compared. With the profile, timed loads and 4,096 requests in flight, that run peaked at 8.8M/s.
+Plain commands peaked at 8.0M/s with 8 s stolen, and 379a4245 at 6.1 with 11 s stolen, which mixes the profile, the balancer and the host.
 
 **What it costs.** 2.3 MB in the repository for each profile, and a step before each release. A profile that has aged gives less, and nothing says so. Branches that training never took, inside functions that it ran, are laid out as cold.

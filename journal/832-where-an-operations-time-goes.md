@@ -31,6 +31,7 @@ The generator now counts times with `hdrhistogram`. That was for less code, and 
 
 ## Tried, and not kept
 
+- **Huge pages for the first 128 MB of the general heap,** which holds the buffers (`TM_HUGE` in 30ab2904). A worker took 1.34, 1.37 and 1.29 µs for an operation with them, and 1.34, 1.29 and 1.46 without, by the method of [journal 831](831-a-profile-guided-build.md#the-gain). Shards' data is in huge pages already.
 - **Twenty workers** had a p99 of 1.9 ms at 6M/s, against 1.6, and commit p99 rose from 27 to 197 ms. They leave the disks' threads too few cores.
 
 ## Left, in order of worth
