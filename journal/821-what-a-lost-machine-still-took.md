@@ -8,7 +8,7 @@ Each trial had six nodes in three zones on eight busy cores, 187,200 native sess
 
 It went on answering until its lease ended. Holding replies does not help, since they leave after 10 ms.
 
-It now answers nothing from when its mirror is 10 ms late, unless it has heard from another machine in the last half of that time. Any piece from an owner, answer from a mirror or grant of a lease ends that, and it asks for a grant at once. Refused requests run at the next owner.
+Once its mirror has been late, it now answers nothing while no distant machine has been heard for 10 ms, and any gap that it grants. With three zones or more, a distant machine is one in another zone. A piece from such an owner, an answer from such a mirror or a grant of a lease ends that, and it asks for a grant at once. Refused requests run at the next owner.
 
 | Two such faults | Sessions that lost anything, each time |
 | --- | --- |
@@ -16,9 +16,11 @@ It now answers nothing from when its mirror is 10 ms late, unless it has heard f
 | With every reply held | 4.5% |
 | Now | 0.07% |
 
+That row is of a first rule, which counted any machine, and looked only at the moment when the mirror became late. On 128 machines, cutting off a zone of 42 still cost 10% of sessions an operation. We found two holes by reading: a zone's machines become each other's mirrors, and on a slow network something is always still on its way at that moment. The simulator has the zone. The rule has not been run on many machines since.
+
 We did not refuse whenever the mirror is late. One paused machine would then stop a second for 40 ms or more, and an overloaded mirror would keep shutting its owner.
 
-**The cost.** On a quiet cluster, a mirror that pauses makes its owner refuse for one renewal of the lease. A machine that can hear others, and cannot be heard, still answers for a lease.
+**The cost.** On a quiet cluster, a mirror that pauses makes its owner refuse for one renewal of the lease in every 10 ms, until it has another. A machine that can hear others, and cannot be heard, still answers for a lease.
 
 ## A kill while the mirror is behind
 

@@ -74,7 +74,7 @@ pub(super) struct Context {
     pub highest: Version,
     /// Whether the worker is releasing its shards in order to exit.
     pub is_stopping: bool,
-    /// Its mirror is late, and it has not heard from any other machine since.
+    /// Its mirror has been late, and no distant machine is heard.
     pub may_be_cut_off: bool,
     pub links: Links,
     /// By link index. A later link may reuse an index, so each entry names its own.

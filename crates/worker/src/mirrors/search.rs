@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tidemark_dpr::probe::planted;
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{Link, Links, Member, Pieces, View, WorkerId, WorkerToWorker};
 
@@ -30,6 +31,7 @@ pub(super) struct Peer {
     pub worker: WorkerId,
     pub member: Member,
     pub link: Link,
+    pub is_distant: bool,
     /// When each frame that it has yet to answer was made, and its length.
     unanswered: VecDeque<(Time, usize)>,
     unanswered_bytes: usize,
@@ -138,6 +140,7 @@ impl Search {
             worker,
             member,
             link,
+            is_distant: is_distant(cx, worker.node),
             unanswered: VecDeque::new(),
             unanswered_bytes: 0,
             allowed_at: now,
@@ -165,6 +168,15 @@ impl Search {
     pub fn note_failed(&mut self, node: NodeId) {
         self.failed.push(node);
     }
+}
+
+/// Whether word from another node shows that this one is not cut off. A zone may be cut off as a whole.
+pub(super) fn is_distant(cx: &Context, node: NodeId) -> bool {
+    cx.view.as_ref().is_some_and(|View { zones, layout, .. }| {
+        !(zones.are_shared(cx.config.worker.node, node)
+            && zones.are_enough_among(layout.nodes.keys().copied()))
+            || planted("a zone vouches for itself")
+    })
 }
 
 /// The worker like `me` on each other node, in order of choice.

@@ -62,20 +62,41 @@ fn a_machine_that_is_lost_while_a_copy_lacks_a_large_write_costs_only_its_own_wo
     });
 }
 
+/// Nothing that is sent 50 ms after the cut may be answered and then lost.
+fn stops_answering(world: &mut World, cut_off: impl FnOnce(&mut World)) -> Result<(), String> {
+    let last_answer = world.env.now + Duration::from_millis(50);
+    cut_off(world);
+    for _ in 0..3 {
+        play(world, 100);
+        add_players(world);
+    }
+    time_to_rollback(world);
+    world.env.network.cuts.clear();
+    world.env.history.faults[0].ended = world.env.now;
+    finish(world)?;
+    let late = losses(world).concat().into_iter().filter(|&sent| sent > last_answer).count();
+    if late == 0 { Ok(()) } else { Err(format!("it answered and lost {late} operations")) }
+}
+
 #[test]
 fn a_machine_that_only_its_clients_can_reach_stops_answering_them_at_once() {
     guards_against("answer while cut off", |seed| {
-        let world = &mut busy_cluster(seed, true);
-        let last_answer = world.env.now + Duration::from_millis(50);
-        cut_off(world);
-        play(world, 100);
-        add_players(world);
-        time_to_rollback(world);
-        world.env.network.cuts.clear();
-        world.env.history.faults[0].ended = world.env.now;
-        finish(world)?;
-        let late = losses(world).concat().into_iter().filter(|&sent| sent > last_answer).count();
-        if late == 0 { Ok(()) } else { Err(format!("it answered and lost {late} operations")) }
+        stops_answering(&mut busy_cluster(seed, true), cut_off)
+    });
+}
+
+#[test]
+fn so_does_a_zone_whose_machines_still_reach_each_other() {
+    guards_in_some_seed("a zone vouches for itself", |seed| {
+        let world = &mut busy_cluster_with(seed, true, |shape| shape.zones = &[0, 1, 2, 2, 0]);
+        let zone = if status(world).leader == NodeId(2) { [0, 4] } else { [2, 3] };
+        stops_answering(world, |world| {
+            for (one, other) in zone.into_iter().flat_map(|it| (0..NODES).map(move |to| (it, to))) {
+                if !zone.contains(&other) {
+                    world.env.network.cuts.extend([(one, other), (other, one)]);
+                }
+            }
+        })
     });
 }
 
