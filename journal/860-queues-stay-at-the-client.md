@@ -25,6 +25,7 @@ Six nodes as processes on five cores, with assertions on, one run of 12 s each. 
 | 379a4245, `pfifo` | 43,100 | 385/885 | 27,000 |
 | 71c32c15, `pfifo`, which ignores marks | 46,300 | 236/465 | 41,000 |
 | 71c32c15, `pfifo_fast`, which honours the first class | 45,800 | 83/224 | 43,000 |
+| 06da36c9, `pfifo` | 46,900 | 281/444 | 33,000 |
 
 None had a verdict or a rollback. With only one link capped, at 20 Mbit/s, 379a4245 called that machine sick.
 When processors are what is full (`overload.py native:3`, two cores for six nodes), the old build, the classes alone and all of this served 1.07, 1.08 and 1.22 of their peaks, with a commit p99 of 385, 385 and 365 ms. That is within the noise.
@@ -45,6 +46,7 @@ With 100 clients of three nodes at 300,000 a second, packets fell from 92,000 a 
 ## Limits
 
 - A network that ignores marks and queues for over a lease still silences heartbeats before the first grant arrives. The simulator's queue had no bound at first, and a sudden overload then cost a rollback. It now holds 300 ms.
+- That is so at once with a short lease (D340). With `lease_ms = 100` the run above had five rollbacks and two verdicts under `pfifo`, and none under `pfifo_fast`.
 - A delay of 250 ms or more that is not from load costs about four seconds at a small share, once in 30 s.
 - With one copy there are no echoes, so only the fixed bound on batches applies. A link that a gateway or a refill fills is not cured, and its machine can still be emptied.
 
@@ -59,7 +61,8 @@ With 100 clients of three nodes at 300,000 a second, packets fell from 92,000 a 
 
 ## Left, in order of worth
 
-1. Run this on many machines again, and tune the bound on batches there.
+1. Time the main job on one quiet machine with grants on and off, which was not done. By the rule, under 40 links and a prompt log get no gap, but gateways' links through shared memory count among those.
+   To turn them off, make `GrantLimits` huge. Then run on many machines again, and tune the bound on batches there.
 2. Heartbeats count a needless retransmission as a loss. `tcpi_dsack_dups` would tell them apart, but 15% loss would then be found later.
 3. A worker that stays throttled by a busy shard could shed its other shards.
 4. Refills and the gateways' own traffic keep to no grant.
