@@ -254,7 +254,10 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         // A node's memory limit is shared evenly by its workers, so its shards must be too.
         balance_above: Some(config.tuning.balance_above.unwrap_or(u64::MAX))
             .filter(|&load| load > 0 && config.tuning.max_memory.is_none()),
-        follow_above_bytes: config.tuning.followers.then_some(FOLLOW_ABOVE_BYTES),
+        follow_above_bytes: config
+            .tuning
+            .followers
+            .then(|| config.tuning.follow_above.map_or(FOLLOW_ABOVE_BYTES, |it| it.0)),
         max_memory_bytes: config.tuning.max_memory.map(|limit| limit.0),
         evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),
         min_checkpoint: Duration::from_millis(config.tuning.min_checkpoint_ms),

@@ -223,6 +223,10 @@ pub struct Knobs {
     #[arg(long, value_name = "BOOL", default_value_t = Knobs::default().followers)]
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     pub followers: bool,
+    /// The data that a worker must hold for its shards to have followers [default: 16MiB]
+    #[arg(long, value_name = "SIZE")]
+    #[serde(serialize_with = "exact_bytes", skip_serializing_if = "Option::is_none")]
+    pub follow_above: Option<ByteSize>,
     // A worker whose turns are long is relieved without this, and no gain beyond that was measured
     // (journal/830-relieving-a-worker-by-its-turns.md). It is off because each migration pauses a
     // shard. Set it to level the workers before any is slowed.
@@ -274,6 +278,7 @@ impl Default for Knobs {
             on_crash: OnCrash::default(),
             mirrors: true,
             followers: true,
+            follow_above: None,
             balance_above: None,
             relay_above: LARGE_CLUSTER_WORKERS,
             max_memory: None,

@@ -18,12 +18,14 @@ use super::shard::Garbage;
 
 /// How long to wait before trying an unloadable shard again. Its disk may have been put right.
 const RELOAD_AFTER: Duration = Duration::from_secs(1);
+/// By then the leader has tried the shard's other copies.
+const SHORT_LOG_IS_AN_ERROR_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Loads {
     all: BTreeMap<ShardId, Load>,
-    /// The last position of each shard that this node's copy was found not to reach.
-    lagged_at: BTreeMap<ShardId, Position>,
+    /// The last position of each shard that this node's copy was found not to reach, and since when.
+    short_of: BTreeMap<ShardId, (Position, Time)>,
 }
 
 struct Load {
@@ -108,8 +110,8 @@ impl Loads {
         self.all.iter_mut().filter_map(begin).collect()
     }
 
-    /// No commit waits for every copy. So if the shard `has_peers`, a short log is an error only once
-    /// the leader has come back to it.
+    /// No commit waits for every copy. So if the shard `has_peers`, a short log is an error only if
+    /// no other has served for some time.
     pub fn handle_read(
         &mut self,
         now: Time,
@@ -128,8 +130,12 @@ impl Loads {
                 reached("worker: cannot load a shard");
                 let (reason, position) = (error.to_string(), load.position);
                 let is_short = has_peers && matches!(error, LoadError::Behind { .. });
-                if is_short && self.lagged_at.insert(shard, position) != Some(position) {
-                    tracing::info!(%shard, "this copy lacks the last commits, so another is tried");
+                let since = self.short_of.get(&shard).filter(|it| it.0 == position).map(|it| it.1);
+                if is_short && since.is_none_or(|it| now - it < SHORT_LOG_IS_AN_ERROR_AFTER) {
+                    if since.is_none() {
+                        tracing::info!(%shard, "this copy lacks the last commits, so another is tried");
+                        self.short_of.insert(shard, (position, now));
+                    }
                 } else if !std::mem::replace(&mut load.has_logged, true)
                     || load.last_failure.as_ref() != Some(&reason)
                 {

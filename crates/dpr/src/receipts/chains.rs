@@ -168,6 +168,21 @@ impl Chains {
         (self.next, self.floor) = (next, next);
     }
 
+    /// Whether both have the same chains and receipts. A rollback leaves a home's floor raised, and its
+    /// entry in place, without logging that. So a snapshot may have a higher floor than the log before it.
+    pub(super) fn has_answers_of(&self, other: &Chains) -> bool {
+        let has_same_steps = |home: &ShardId| {
+            let both = [self, other].map(|it| it.steps.get(home));
+            let floor = both.iter().flatten().map(|it| it.floor).max().unwrap_or_default();
+            let [own, others] =
+                both.map(|it| it.into_iter().flat_map(|it| it.results.range((floor, 0)..)));
+            own.eq(others)
+        };
+        (self.next, self.failed, &self.records, &self.failures)
+            == (other.next, other.failed, &other.records, &other.failures)
+            && self.steps.keys().chain(other.steps.keys()).all(has_same_steps)
+    }
+
     /// The chains that began here and are not closed, oldest first.
     pub fn records(&self) -> impl ExactSizeIterator<Item = (ChainNumber, &ChainRecord)> {
         self.records.iter().map(|(&number, record)| (number, record))

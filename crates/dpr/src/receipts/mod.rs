@@ -448,7 +448,7 @@ impl Receipts {
         }
         sessions(self) == sessions(other)
             && self.slots.has_answers_of(&other.slots)
-            && self.chains == other.chains
+            && self.chains.has_answers_of(&other.chains)
     }
 
     fn is_swept(&self) -> bool {

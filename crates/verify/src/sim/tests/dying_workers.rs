@@ -43,6 +43,9 @@ fn every_promise_holds_through_random_faults() {
         "tail: a write is torn",
         "tail: overflows",
         "tail: is compacted",
+        "follower: is compared with a load",
+        "follower: begins from what its worker served",
+        "follower: gives way to served data",
     ] {
         assert!(results.reached.contains_key(path), "no run reaches `{path}`");
     }
