@@ -19,6 +19,7 @@ A standby that has heard no leader, as at a start, still goes by the store.
 
 **The returning coordinator.** Once, one deposed a sound leader, and logged that the store had been emptied. A zone of two nodes that is cut off for ten seconds agrees that there is no leader, so its coordinator takes a store in memory.
 If the cut heals between two of its reviews, it claims with that. The story `a_coordinator_that_returns_leaves_a_sound_leader_alone` shows this once the witnesses' check is taken out, so that check now applies to every claim of a cluster that can do without its store.
+At first the check judged a grant by the time since the last heartbeat even while those still came, so a claim that went by the store overlooked it. A story of disputes showed that.
 The log line now comes only after a real store has taken the write. We did not have the logs of the first sighting, so it may have had another cause.
 
 **Measured** with the study's `failover.py` on five shared cores: six nodes in three zones, 24 shards of 0.5 MB, 200,000 operations a second. Each cell is the longest wait in ms, of one run.

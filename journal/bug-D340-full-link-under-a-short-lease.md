@@ -9,6 +9,8 @@
 | 200 | One does that, and another has a rollback |
 | 100 | All three fail. One had two rollbacks |
 
+Real processes show it too. With a lease of 100 ms, links of 50 Mbit/s and ten times the load that those carry, there were five rollbacks. With a queue that honours marks there were none.
+
 **Cause, by reading.** Heartbeats and renewals wait in the same queue as the log. A burst that takes a lease to send is a silence, and a standing queue of most of a lease leaves the worker with none.
 The throttle begins only after 200 ms of delays over 60 ms. Why 300 and 400 name a machine was not traced. Their heartbeats are more frequent, and so may count more of each spike.
 

@@ -453,7 +453,10 @@ impl Coordinator {
         disk: DiskState,
         note: Option<&DisputeNote>,
     ) {
-        self.step_down(now, &format!("node {} shows commits that its record lacks", worker.node));
+        self.step_down(
+            now,
+            &format!("node {} has later commits than its own, as after a takeover", worker.node),
+        );
         if let Role::Standby(standby) = &mut self.role {
             standby.note_disk(now, worker, disk);
             note.into_iter().for_each(|it| standby.note_dispute(it));

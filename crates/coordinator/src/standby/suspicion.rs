@@ -54,14 +54,37 @@ impl Suspicion {
     /// Takes a worker's word that it was granted a lease which it asked for so long `ago`. Gives `true` if that shows
     /// a leader at work. One that died may have granted some a little after its last heartbeat, so it asks again soon.
     pub fn handle_grant(&mut self, now: Time, ago: Duration) -> bool {
-        let silence = self.last.map_or(QUIET_STORE, |last| QUIET_STORE.min(now - last.at));
+        let suspected = self.last.filter(|_| self.holds(now));
+        let silence = suspected.map_or(QUIET_STORE, |last| QUIET_STORE.min(now - last.at));
         let is_at_work = ago < (silence * 3 / 4).min(now - self.vacant_since);
-        if is_at_work {
-            self.last.take_if(|_| silence == QUIET_STORE);
-            self.last
-                .iter_mut()
-                .for_each(|last| last.next_by = last.next_by.max(now + silence / 4));
+        if let Some(last) = suspected.filter(|_| is_at_work) {
+            let next_by = now + silence / 4;
+            self.last = (silence < QUIET_STORE).then_some(Heartbeat { next_by, ..last });
         }
         is_at_work
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a lease that was asked for so long ago shows a leader, this long after its last heartbeat.
+    fn shows_leader(silence_ms: u64, ago_ms: u64) -> bool {
+        let (ms, mut suspicion) = (Duration::from_millis, Suspicion::default());
+        let heard = Time(0) + ms(10_000);
+        suspicion.handle_heartbeat(heard, Timing::of(ms(600)), ms(180));
+        suspicion.handle_grant(heard + ms(silence_ms), ms(ago_ms))
+    }
+
+    #[test]
+    fn a_grant_shows_a_leader_unless_it_is_from_about_when_the_heartbeats_stopped() {
+        assert!(shows_leader(180, 100) && shows_leader(2000, 300));
+        assert!(!shows_leader(180, 150) && !shows_leader(2000, 400));
+    }
+
+    #[test]
+    fn a_recent_heartbeat_makes_no_grant_too_old() {
+        assert!(shows_leader(30, 100));
     }
 }
