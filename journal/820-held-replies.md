@@ -44,7 +44,7 @@ Nobody asks any more. `AwaitMirror`, the notices through the mirror and the tabl
 - **A token is held,** since its next request is another client's. It gains 36% at the peak.
 - **A native reply leaves at once, and its link is told.** We had forecast that holding would be as good at p99, and landed that first. It is not: every reply then waits for two more turns of busy workers. Telling needs no code of its own, since a hold that times out needs it too.
 - **It is held after all where packets are scarce:** while the worker grants a gap, or on a link that comes in two hops. Word of the mirror would there be a packet of its own. That is argued from counts of packets, and was not timed.
-- **Under a gap, a hold may last that much longer,** and the mirror is fed four times in it. On 128 machines a server wrote 4,100 to 5,400 packets of replies a second for 2,400 to 3,100 batches. We took those for holds that timed out and were followed by word of the mirror, and for clean reads that left ahead of their batch. Replies that were made together now leave together.
+- **Under a gap, a hold may last that much longer,** and the mirror is fed four times in it. On 128 machines a server wrote 4,100 to 5,400 packets of replies a second for 2,400 to 3,100 batches. We took those for holds that timed out and were followed by word of the mirror, and for clean reads that left ahead of their batch. Replies that were made together now leave together. We have no count of packets since.
 - Tokens that are free are written before the next commands run. That was timed only together with two other switches.
 
 One function, `judge`, decides for the worker's replies and for a hosted gateway's tokens. One timer, on the oldest unanswered frame, bounds every hold. A reply passes those that are held on its link, which the client allows anyway.

@@ -14,9 +14,10 @@ Once its mirror has been late, it now answers nothing while no distant machine h
 | --- | --- |
 | 379a4245 | 4.5% |
 | With every reply held | 4.5% |
-| Now | 0.07% |
+| A first rule | 0.07% |
+| Now | 0.13% |
 
-That row is of a first rule, which counted any machine, and looked only at the moment when the mirror became late. On 128 machines, cutting off a zone of 42 still cost 10% of sessions an operation. We found two holes by reading: a zone's machines become each other's mirrors, and on a slow network something is always still on its way at that moment. The simulator has the zone. The rule has not been run on many machines since.
+The first rule counted any machine, and looked only at the moment when the mirror became late. On 128 machines, cutting off a zone of 42 still cost 10% of sessions an operation. We found two holes by reading: a zone's machines become each other's mirrors, and on a slow network something is always still on its way at that moment. The simulator has the zone. The rule has not been run on many machines since.
 
 We did not refuse whenever the mirror is late. One paused machine would then stop a second for 40 ms or more, and an overloaded mirror would keep shutting its owner.
 
@@ -36,3 +37,8 @@ Kills at full load cost from 0 to 12,185 sessions an operation ([790](790-the-ma
 | Now, with the same stop | 2 |
 
 So a stall reproduces the loss. We have not shown that it was the cause in those runs, nor timed the two changes apart.
+
+## What is left
+
+1. Cut off a zone on many machines again, and count false refusals there.
+2. Stop a machine that hears others and cannot be heard. That needs a round trip as the sign.
