@@ -444,7 +444,7 @@ impl Receipts {
     /// Tombstones are left out, since any load may bring back some that were dropped.
     pub fn has_answers_of(&self, other: &Receipts) -> bool {
         fn sessions(of: &Receipts) -> BTreeMap<SessionId, impl PartialEq> {
-            of.sessions.receipts.entries().iter().map(|(id, receipt)| (*id, receipt)).collect()
+            of.sessions.receipts.entries().iter().map(|(id, it)| (*id, it.as_logged())).collect()
         }
         sessions(self) == sessions(other)
             && self.slots.has_answers_of(&other.slots)

@@ -46,6 +46,13 @@ pub(super) struct Receipt {
     is_dirty: bool,
 }
 
+impl Receipt {
+    /// What a load would give, once the version that pinned it is committed.
+    pub fn as_logged(&self) -> Receipt {
+        Receipt { pinned_in: Version::default(), ..self.clone() }
+    }
+}
+
 /// Appends `Entry::Session(id, Some(receipt))`. Every write of a token makes two of these and a
 /// release, and postcard took longer over them than the write itself did.
 pub(super) fn write_receipt(id: SessionId, receipt: &Receipt, out: &mut Vec<u8>) {

@@ -202,8 +202,7 @@ impl Cluster {
             up.args(self.shape.balance_above.map(|load| format!("--balance-above={load}")));
             up.args(self.shape.relay_above.map(|workers| format!("--relay-above={workers}")));
             up.arg(format!("--mirrors={}", self.shape.mirrors));
-            // Its data is too small for the followers that a real cluster would have.
-            up.arg("--follow-above=0");
+            up.arg(format!("--followers={}", self.shape.followers)).arg("--follow-above=0");
             let on_crash = self.shape.on_crash.to_possible_value().expect("no mode is hidden");
             up.args(["--on-crash", on_crash.get_name()]);
             if self.shape.etcd {
