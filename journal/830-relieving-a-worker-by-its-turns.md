@@ -49,4 +49,5 @@ The host was busy in all of these, and the worse run of each pair is the one tha
 
 1. A migration still stops its shard for a commit and two writes of the store. It could be hidden only if the old owner served until the new one had its last block.
 2. Nodes are not levelled against each other. The one with the busiest board sets the peak.
-3. A shard's units understate sorted sets. Weights that each worker fitted over minutes would not follow the host.
+3. A worker whose turns are long can still be given a shard, if its counted load is the lowest. Only a saturated one is spared.
+4. A shard's units understate sorted sets. Weights that each worker fitted over minutes would not follow the host.
