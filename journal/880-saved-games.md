@@ -28,14 +28,24 @@ It also defers writes after a pause of 150 ms, which a test forbids. It was not 
 Each seal woke a thread for each shard and copy, about 380 in all, on three free cores. The coordinator and the witnesses share those cores, and a commit passes through them several times.
 Now one disk thread is woken at a time, and wakes the next once it runs. On a real disk they still all start within a few wake-ups, since each soon blocks.
 
-**That change has not been timed.** The quiet machine was not free again, and a loaded one showed only noise. So the cause is inferred from the figures above, and **the target is not shown to be met.**
-The generator has since been given fewer threads, which leaves six cores free, and followers add work for the disks' threads.
+**Afterwards,** at 75ad02d4, with the files in memory, `--seconds 8` and no link-time optimization. Every run served 1.25M/s with no wrong answer. The host withheld 7 to 59 s from each round of two runs.
 
-**Small requests.** Their reply p99 was that of all requests: 3.4 to 6.2 ms with two copies in memory, and 0.52 with one copy. They do not wait for a deferred write of another session.
+| Blocks' pace, snapshots' chunk | Generator's threads | Reply p99, ms | Commit p99, ms |
+| --- | --- | --- | --- |
+| As shipped: 300 MB/s, 512 KiB | 8 | 692, 7.7, 1.7 | 639, 96, 56 |
+| As shipped | 4 | 29, 5.3 | 48, 49 |
+| 120 MB/s growing every 20 ms, 128 KiB (not kept) | 8 | 7.8, 4.7, 1.5 | 111, 106, 85 |
+| The same | 4 | 3.4, 3.5 | 52, 49 |
+| Only the pace; only the chunk | 8 | 2.4; 4.4 | 73; 88 |
+
+So **in memory, four of five runs as shipped met the commit target.** The miss was the first run after the build, in a round with 58 s withheld; its cause is not known. It was not timed on a disk again.
+The gain is not the waking's alone: the generator has since been given fewer threads, which leaves six cores free, and there was no run without the change.
+
+**Small requests.** Their reply p99 is that of all requests in every run, so they are not shown to be spared. At 1e4efdbe it was 3.4 to 6.2 ms with two copies in memory, and 0.52 with one copy. They do not wait for a deferred write of another session.
 By a profile, a loop spends an estimated 3 to 5 ms of each version on sending and receiving blocks, and [their queue](250-spreading-the-copies.md) puts that within 7 ms.
 
 **Left,** in order of worth.
 
-1. Time this workload again. `x.sh` in 75ad02d4 does, with switches for the pace of blocks and the size of a snapshot's chunks. Try 120 MB/s, growing every 20 ms.
+1. The slower pace with smaller chunks had the lower reply p99 in all five pairs, but always ran second. Time it in both orders, and on the main job. `x.sh` in 75ad02d4 has the switches.
 2. Send and receive a block without copying it, which is 3% of a loop's work. Hashing is 7%, with no wider instructions than SSE2.
 3. On a saturated disk, bound what snapshots and the copies have queued in front of a commit's syncs. Then try the short window again.

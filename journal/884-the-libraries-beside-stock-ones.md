@@ -16,4 +16,4 @@ The timed build also polled without `selectors`, and had the first two words of 
 TypeScript's lone call is the worst gap, and was not looked into. In a crowd, ioredis's own `Command` and the garbage collector take a third.
 A token costs each call a longer request, a nested reply and its bookkeeping. Closing the gap needs the native protocol, through the C library.
 
-**A lone committed write** was timed only on the loaded machine, where medians of 1.4 to 16 ms show nothing. Its script had stopped working, since a worker now forwards a command unless asked to redirect, and is mended.
+**A lone committed write** took 2.6 to 2.9 ms at the median and 3.8 to 4.6 at p99, in one run of `scripts/performance lone-write 2` at 75ad02d4 on a quiet machine's disk. Nothing was changed to speed it up. Its script had stopped working, since a worker now forwards a command unless asked to redirect, and is mended.
