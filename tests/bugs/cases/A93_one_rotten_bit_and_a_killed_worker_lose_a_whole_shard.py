@@ -29,9 +29,12 @@ def is_settled():
     return before == list(map(size_of, cluster.files()))
 
 
-need(until(is_settled, 40), "the files did not settle")
-cluster.stop()
-start(cluster)  # the scrub starts again at the first file
+# A shard that has only grown may be compacted after a restart, which would delete the damaged file.
+for _ in range(2):
+    need(until(is_settled, 40), "the files did not settle")
+    say([(os.path.basename(path), size_of(path)) for path in cluster.files()])
+    cluster.stop()
+    start(cluster)  # the scrub starts again at the first file
 [worker], path = cluster.pids("worker"), next(path for path in cluster.files() if size_of(path) > 4 << 20)
 stat = os.stat(path)
 with open(path, "r+b") as file:
