@@ -57,6 +57,7 @@ fn encode(fields: Fields, lines: &[u8], out: &mut Vec<u8>) {
         attempt: [Attempt::First, Attempt::Again, Attempt::Retry][usize::from(attempt % 3)],
         asks_last_change: attempt >= 128,
         versions_waited: 0,
+        is_plain: token.is_none() && attempt & 32 != 0,
         is_near_deadline: attempt & 64 != 0,
         reply_limit: reply_bytes.map_or(ReplyLimit::NONE, |it| ReplyLimit::at_least(it.into())),
         token: token.map(|(id, number)| TokenClaim {
