@@ -46,7 +46,7 @@ A link that is always that slow is checked only once.
 **Cost.** A leader that stalls for a third of a lease is replaced, where it had 450 ms. That costs no rollback, but every worker joins again, and what the leader knew of sick machines is lost.
 So a standby allows 50 µs more for each worker, and one that has lately lost the lead of a large cluster allows a lease and a half more, and then three times that.
 
-**Tests changed.** The simulator's storms draw a lease of 100 ms in place of 200. The fault runner has `--lease-ms`, and CI has one run with 100. [851](851-a-late-store-is-left-at-once.md) lists the stories that changed.
+**Tests changed.** The simulator's storms draw a lease of 100 ms in place of 200. The fault runner has `--lease-ms`, and CI has one run with 100. The story of a slow relay now asks that the check of relays moves the worker, and runs again as it was with that check taken out. [851](851-a-late-store-is-left-at-once.md) lists the stories that changed.
 
 **Left, in order of worth.**
 

@@ -410,8 +410,7 @@ fn a_machine_too_slow_for_a_lease_loses_its_shards_in_a_cluster_with_relays() {
     }
 }
 
-#[test]
-fn a_worker_leaves_a_relay_to_which_its_path_is_slow_with_no_rollback() {
+fn leave_slow_relays(bug: Option<&'static str>, by_path: &str) {
     let mut reroutes = 0;
     for seed in 0..3 {
         let world = &mut with_relays(seed, 7);
@@ -420,13 +419,26 @@ fn a_worker_leaves_a_relay_to_which_its_path_is_slow_with_no_rollback() {
         for &sound in &relays {
             let slow: Vec<_> = relays.iter().copied().filter(|&relay| relay != sound).collect();
             lag(world, &slow, &others, 250);
-            let (_, reached) = probe::observe(None, || play(world, 12_000));
-            reroutes += reached.get("worker: leaves a slow link for another relay").unwrap_or(&0);
+            let (_, reached) = probe::observe(bug, || play(world, 12_000));
+            reroutes += reached.get(by_path).unwrap_or(&0);
             world.env.network.lags.clear();
         }
         heal_and_finish(world);
     }
     assert!(reroutes > 0);
+}
+
+#[test]
+fn a_worker_leaves_a_relay_to_which_its_path_is_slow_with_no_rollback() {
+    leave_slow_relays(None, "worker: leaves a mute relay");
+}
+
+/// Relays are checked only once while grants stay slow.
+#[test]
+#[cfg(debug_assertions)]
+fn it_also_does_so_by_its_echoes_if_no_check_has_moved_it() {
+    let path = "worker: leaves a slow link for another relay";
+    leave_slow_relays(Some("a late grant checks no relay"), path);
 }
 
 #[test]
