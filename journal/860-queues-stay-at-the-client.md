@@ -41,6 +41,7 @@ With 100 clients of three nodes at 300,000 a second, packets fell from 92,000 a 
 - **Going by that least alone** let bursts grow, since the queue emptied between them. The average less 35 ms counts too.
 - **A rate with no window.** While replies queued, requests gathered behind the link's four batches and arrived at once. A client now has 60 ms of its rate unanswered at most.
 - **A fixed, higher limit on a throttling machine's lateness.** A sudden tenfold load leaves four seconds of backlog. The first seven seconds are now forgiven, and a single wait under 150 ms is no lapse.
+- **Judging a vain throttle by the rate at its start.** A link that carried under half of that gave up at its next late spell, and D106's case failed in two runs of four. The rate that was last prompt now counts.
 - **Snapshots** have a fixed pace of 2 MB/s to each copy, in chunks of 512 KiB, which alone fills 20 Mbit/s. Both are an eighth under the throttle.
 
 ## Limits

@@ -75,7 +75,7 @@ struct Limit {
     /// Whether a late echo has come. Until then the other ends may only be down.
     is_confirmed: bool,
     prompt_rounds: u32,
-    /// What the busiest link had at the start, or when the queue was last long.
+    /// What the busiest link had at the start, or when the queue was last long or short.
     needed: f64,
     /// Since when half of that has been late.
     halved_at: Time,
@@ -116,8 +116,9 @@ impl Limit {
             self.level = self.level.min(used * MAX_STEP);
         }
         self.level = self.level.max(self.first * LEAST_LEVEL);
+        let is_short = self.recent.iter().all(|&it| it < TARGET / 2);
         let has_backlog = standing > LATE && log_wait > delay + BACKLOG;
-        if has_backlog || (standing > LATE && delay > LONG_QUEUE) {
+        if has_backlog || (standing > LATE && delay > LONG_QUEUE) || is_short {
             self.needed = busiest_per_s;
         }
         if has_backlog || self.level > self.first * LEAST_LEVEL {
@@ -246,6 +247,24 @@ mod tests {
                 assert!(outcome.served > 93.0 && outcome.late < 5.0, "{times}: {outcome:?}");
             }
         }
+    }
+
+    #[test]
+    fn a_late_second_at_a_rate_that_has_been_prompt_is_no_reason_to_give_up() {
+        let mut throttle = Throttle::default();
+        let spells = [(8, 150, 2500.0), (20, 1, 800.0), (20, 70, 750.0)];
+        let rounds = spells.into_iter().flat_map(|(count, ms, rate)| vec![(MS * ms, rate); count]);
+        for ((delay, busiest_per_s), round) in rounds.zip(0..) {
+            let reading = Reading {
+                delay,
+                is_answered: true,
+                log_wait: delay,
+                busiest_per_s,
+                is_loaded: true,
+            };
+            assert!(throttle.review(Time(0) + MS * 50 * round, reading).is_ok(), "{round}");
+        }
+        assert!(throttle.is_confirmed());
     }
 
     #[test]
