@@ -44,6 +44,8 @@ With 100 clients of three nodes at 300,000 a second, packets fell from 92,000 a 
 - **Judging a vain throttle by the rate at its start.** A link that carried under half of that gave up at its next late spell, and D106's case failed in two runs of four. The rate that was last prompt now counts.
 - **Snapshots** have a fixed pace of 2 MB/s to each copy, in chunks of 512 KiB, which alone fills 20 Mbit/s. Both are an eighth under the throttle.
 
+Seed 1001380 then showed that a session's pipeline pays the gap for each command. At 60 ms, with a timeout of 500, commands timed out with no fault. A request now skips the gap once its deadline is within 16 of them. The limits on bytes still hold for it.
+
 ## Limits
 
 - A network that ignores marks and queues for over a lease still silences heartbeats before the first grant arrives. The simulator's queue had no bound at first, and a sudden overload then cost a rollback. It now holds 300 ms.

@@ -21,6 +21,9 @@ const LONGEST_DEBT: Duration = Duration::from_millis(500);
 /// Unanswered requests may take the bytes of the gap and this long. Otherwise those of a whole round trip
 /// would gather behind the link's batches, and arrive as a burst that lengthens the next round trip.
 const IN_FLIGHT_FOR: Duration = Duration::from_millis(60);
+/// A request skips the gap once its deadline is this few gaps away. A session's pipeline pays one for
+/// each command, and saving packets is not worth a timeout.
+const GAPS_BEFORE_DEADLINE: u32 = 16;
 /// Waits are rounded up to this, so that one turn serves several workers.
 const GRAIN_NS: u64 = 500_000;
 
@@ -50,6 +53,12 @@ impl Allowance {
         self.in_flight.1 < self.grant.gap + IN_FLIGHT_FOR
     }
 
+    fn may_skip_gap(&self, now: Time, deadline: Time) -> bool {
+        deadline - now < self.grant.gap * GAPS_BEFORE_DEADLINE
+            && self.paid_at <= now
+            && self.has_room()
+    }
+
     pub fn note_replies(&mut self, link: Link, count: usize) {
         let (before, cost) = self.in_flight;
         if self.link == Some(link) && before > 0 {
@@ -60,7 +69,9 @@ impl Allowance {
 
     pub fn spend(&mut self, now: Time, turn: u64, link: Link, bytes: usize) {
         if turn != self.batch.0 {
-            self.batch = (turn, now);
+            // One that has skipped the gap does not put off those that are waiting for it.
+            let is_early = now < self.batch.1 + self.grant.gap;
+            self.batch = (turn, if is_early { self.batch.1 } else { now });
         }
         if let Some(rate) = self.grant.bytes_per_s.filter(|_| self.link == Some(link)) {
             let saved_ns = (self.grant.gap + SAVED_FOR).as_nanos() as u64;
@@ -91,6 +102,21 @@ impl Pacing {
         let Some(Route { peer, .. }) = lane.route else { return true };
         peers.allowance(peer).is_none_or(|it| it.is_none())
             || self.is_within(now, peers, peer, shard)
+    }
+
+    /// As [`allows`](Self::allows), for a request that is not in its lane.
+    #[inline(always)]
+    pub fn allows_by(
+        &mut self,
+        now: Time,
+        deadline: Option<Time>,
+        peers: &mut Peers,
+        lane: &Lane,
+        shard: ShardId,
+    ) -> bool {
+        let left = lane.route.and_then(|route| peers.allowance(route.peer)?.as_ref());
+        left.zip(deadline).is_some_and(|(left, due)| left.may_skip_gap(now, due))
+            || self.allows(now, peers, lane, shard)
     }
 
     #[inline(never)]
@@ -149,5 +175,24 @@ impl<T> Core<T> {
                 allowance.held.rotate_left(1);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_proto::Links;
+
+    use super::*;
+
+    #[test]
+    fn a_request_near_its_deadline_skips_the_gap_and_does_not_put_off_the_others() {
+        let (link, at) = (Links::default().accept(), |ms| Time(0) + Duration::from_millis(ms));
+        let grant = Grant { gap: Duration::from_millis(60), ..Grant::default() };
+        let mut left = Allowance { grant, link: Some(link), ..Allowance::default() };
+        left.spend(at(1000), 1, link, 100);
+        assert!(!left.may_skip_gap(at(1010), at(4000)));
+        assert!(left.may_skip_gap(at(1010), at(1500)));
+        left.spend(at(1010), 2, link, 100);
+        assert_eq!(left.opens_at(3), at(1060));
     }
 }

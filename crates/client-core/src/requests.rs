@@ -97,7 +97,7 @@ impl<T> Core<T> {
         }
         if lane.admits(has_ticket)
             && self.attendance.absence.is_none()
-            && self.pacing.allows(now, &mut self.peers, lane, run.shard)
+            && self.pacing.allows_by(now, *deadline, &mut self.peers, lane, run.shard)
         {
             return self.send(now, key);
         }
