@@ -72,6 +72,10 @@ pub enum Operation {
 }
 
 impl Operation {
+    pub fn writes_state(self) -> bool {
+        matches!(self, Operation::WriteState { .. } | Operation::Poke { .. })
+    }
+
     /// Whether its answer is held to what other sessions were answered in the same world-line.
     pub fn sees_others(self) -> bool {
         use Operation::*;

@@ -120,6 +120,14 @@ impl Default for Workload {
     }
 }
 
+impl Shape {
+    /// Whether a worker may defer the write of a state, as it does from 1 KiB.
+    #[inline]
+    pub fn has_large_states(&self) -> bool {
+        self.state_bytes[1] >= 1 << 10
+    }
+}
+
 impl Default for Shape {
     fn default() -> Shape {
         let state_bytes = [64, 256];

@@ -4,10 +4,10 @@
 //! Once anything has been uncommitted for `--max-loss-ms`, every request is held, however small.
 //! Memory takes writes many times faster than a disk does, so by the time that a disk is seen to be
 //! late it may have been given seconds of work. Large writes therefore always keep to a *window*,
-//! as TCP's segments do: the log that is not yet persisted may hold what the disks have lately
-//! taken in a fraction of that time, and a little more. The rest are `Deferred`.
+//! as TCP's segments do: the log that is not yet persisted may hold what the disks [can take](throughput)
+//! without making commits late, and a little more. The rest are `Deferred`.
 //!
-//! The window follows what was written, and never a guess at what could be. So the windows of all
+//! While the disks are never idle, the window follows only what was written. So the windows of all
 //! the workers that share a disk add up to no more than that disk can take.
 //!
 //! The writes that have waited longest go first. Newer ones may fill only half the window meanwhile,
@@ -18,12 +18,15 @@
 //! spell of deferrals has one allowance of bytes for that, so a lasting overload cannot keep the small
 //! writes waiting.
 
+mod throughput;
+
 use std::time::Duration;
 
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::reached;
 use tidemark_proto::Request;
 
+use self::throughput::Throughput;
 use crate::shard::Shards;
 
 /// Snapshots pause once a sealed version has waited this long for the disks, which is most of the
@@ -32,15 +35,13 @@ const SNAPSHOTS_YIELD_AFTER: Duration = Duration::from_millis(40);
 /// They stay paused until the next version has had its turn. If they filled the short gap before it,
 /// the disk would have none left in which to catch up, or to sync a commit.
 const SNAPSHOTS_YIELD_FOR: Duration = Duration::from_millis(60);
-/// Two fractions of `--max-loss-ms`: the length of the window, and the wait for the disks beyond
+/// Two fractions of `--max-loss-ms`: the most that the window holds, and the wait for the disks beyond
 /// which it shrinks in proportion. The rest is slack, for a disk that slows down.
 const WINDOW_SHARE: f64 = 0.3;
 const LATE_SHARE: f64 = 0.2;
-/// The extra bytes are too much for a disk that has lately kept a version waiting for longer than this
-/// fraction of `--max-loss-ms`, so they then shrink by the square of the wait.
+/// The extra bytes are too much for a disk that has lately been late, so they then shrink by the square
+/// of the wait. However slow its syncs are, it is late past this fraction of `--max-loss-ms`.
 const EXTRA_LATE_SHARE: f64 = 0.1;
-/// The disks' speed is averaged, and their longest wait forgotten, over about this long.
-const AVERAGED_S: f64 = 1.0;
 /// This fraction of the window is kept for writes that have been deferred before, so that new ones
 /// cannot starve them.
 const RESERVED_SHARE_DIVISOR: u64 = 8;
@@ -68,7 +69,7 @@ impl Default for WindowLimits {
 }
 
 /// The state of a worker's logs, summed over its shards.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Logs {
     pub persisted_bytes: u64,
     /// Includes the open version's bytes.
@@ -81,7 +82,7 @@ impl Logs {
     /// A shard whose disks have stalled for `max_loss` takes no request, and is left out. It must not
     /// keep large writes from the shards whose disks work.
     pub fn of(shards: &Shards, now: Time, max_loss: Duration) -> Logs {
-        let mut logs = Logs { persisted_bytes: 0, unpersisted_bytes: 0, waiting_since: None };
+        let mut logs = Logs::default();
         for shard in shards.iter().filter(|shard| shard.is_serving()) {
             logs.persisted_bytes +=
                 shard.counts.logged_bytes.saturating_sub(shard.unpersisted_bytes());
@@ -93,17 +94,19 @@ impl Logs {
         }
         logs
     }
+
+    fn waited(&self, now: Time) -> Duration {
+        self.waiting_since.map_or(Duration::ZERO, |since| now - since)
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Backpressure {
     pub limits: WindowLimits,
     reviewed_at: Time,
-    persisted_bytes: u64,
-    /// When that last grew.
+    throughput: Throughput,
+    /// When the disks last persisted anything.
     progressed_at: Time,
-    persisted_per_s: f64,
-    longest_wait_s: f64,
     /// Whether the disks had no sealed version to write.
     is_idle: bool,
     snapshots_from: Time,
@@ -111,6 +114,8 @@ pub(super) struct Backpressure {
     window_bytes: Option<u64>,
     /// As of the last review, plus the large writes since.
     unpersisted_bytes: u64,
+    /// Those writes alone.
+    large_bytes: u64,
     has_large_writes: bool,
     /// As of the review before it.
     admitted_at: Time,
@@ -130,24 +135,17 @@ pub(super) struct Backpressure {
 impl Backpressure {
     /// `sharers` is about how many workers send their logs to each of this one's disks.
     pub fn review(&mut self, now: Time, logs: Logs, max_loss: Duration, sharers: usize) {
-        let elapsed_s = (now - std::mem::replace(&mut self.reviewed_at, now)).as_secs_f64();
-        let before = std::mem::replace(&mut self.persisted_bytes, logs.persisted_bytes);
-        let new_bytes = logs.persisted_bytes.saturating_sub(before) as f64;
-        self.persisted_per_s =
-            (self.persisted_per_s * AVERAGED_S + new_bytes) / (AVERAGED_S + elapsed_s);
+        self.reviewed_at = now;
+        let has_progressed = self.throughput.note(now, logs, std::mem::take(&mut self.large_bytes));
         self.is_idle = logs.waiting_since.is_none();
-        let waited = logs.waiting_since.map_or(Duration::ZERO, |since| now - since);
+        let waited = logs.waited(now);
         if waited > SNAPSHOTS_YIELD_AFTER {
             self.snapshots_from = now + SNAPSHOTS_YIELD_FOR;
         }
-        let (waited_s, max_loss_s) = (waited.as_secs_f64(), max_loss.as_secs_f64());
-        self.longest_wait_s =
-            waited_s.max(self.longest_wait_s * AVERAGED_S / (AVERAGED_S + elapsed_s));
-        let lateness = |wait_s: f64, share: f64| (wait_s / (share * max_loss_s)).max(1.0);
-        let usual =
-            self.persisted_per_s * max_loss_s * WINDOW_SHARE / lateness(waited_s, LATE_SHARE);
+        let usual = self.throughput.window_bytes(max_loss.mul_f64(WINDOW_SHARE))
+            / (waited.div_duration_f64(max_loss) / LATE_SHARE).max(1.0);
         let extra = self.limits.extra_bytes as f64
-            / lateness(self.longest_wait_s, EXTRA_LATE_SHARE).powi(2);
+            / self.throughput.lateness(max_loss.mul_f64(EXTRA_LATE_SHARE)).powi(2);
         let least = MIN_WINDOW_WRITES * self.limits.large_write_bytes as u64;
         self.window_bytes = Some(least.max((usual + extra / sharers.max(1) as f64) as u64));
         self.is_one_due = now - self.admitted_at >= max_loss.mul_f64(WINDOW_SHARE);
@@ -155,7 +153,7 @@ impl Backpressure {
         if self.reprieved_at.is_none() {
             self.reprieve_bytes = REPRIEVE_TIMES * self.limits.extra_bytes / sharers.max(1) as u64;
         }
-        if new_bytes > 0.0 {
+        if has_progressed {
             self.progressed_at = now;
         }
         self.is_stalled =
@@ -188,6 +186,7 @@ impl Backpressure {
         if has_room {
             self.reprieve_bytes = self.reprieve_bytes.saturating_sub(bytes as u64);
             self.reprieved_at.get_or_insert(self.reviewed_at);
+            self.large_bytes += bytes as u64;
             self.unpersisted_bytes += bytes as u64;
         }
         has_room
@@ -208,6 +207,7 @@ impl Backpressure {
             || (is_oldest && versions_waited > 0 && self.is_one_due);
         if is_admitted {
             self.unpersisted_bytes += bytes as u64;
+            self.large_bytes += bytes as u64;
             (self.admitted_at, self.is_one_due) = (self.reviewed_at, false);
         } else {
             self.deferred_at = self.reviewed_at;

@@ -105,6 +105,9 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
         now: Time,
     ) -> Result<Option<Step>> {
         self.meter.reply(due, now);
+        if self.model.world.workload.world.has_large_states() && !operation.writes_state() {
+            self.meter.small_reply(due, now);
+        }
         let worldline = session.worldline();
         let answer = model::Answer { bytes: replies, due, now, worldline };
         let verdict = self.model.check(player, operation, &answer);

@@ -45,6 +45,7 @@ pub struct Meter {
     commit_us: Recorder,
     realm_commit_us: Vec<Recorder>,
     purchase_wait_us: Recorder,
+    small_reply_us: Recorder,
     /// The last answer, or the last moment at which none was owed.
     quiet_since: Time,
     longest_gap_us: u64,
@@ -65,6 +66,7 @@ impl Meter {
             commit_us: Recorder::default(),
             realm_commit_us: vec![Recorder::default(); if realms > 1 { realms } else { 0 }],
             purchase_wait_us: Recorder::default(),
+            small_reply_us: Recorder::default(),
             quiet_since: Time(0),
             longest_gap_us: 0,
         }
@@ -107,6 +109,12 @@ impl Meter {
         }
     }
 
+    pub fn small_reply(&mut self, due: Time, now: Time) {
+        if now >= self.window.start {
+            self.small_reply_us.record(microseconds(due, now), 1);
+        }
+    }
+
     /// Operations that the run ended without sending. Their replies would have come after `now`.
     pub fn unsent(&mut self, due: Time, now: Time, operations: u64) {
         self.tally.unsent_ops += operations;
@@ -140,6 +148,7 @@ impl Meter {
     pub fn finish(mut self) -> Tally {
         self.tally.overtime = self.take_tick();
         self.tally.purchase_wait_us = self.purchase_wait_us.take();
+        self.tally.small_reply_us = self.small_reply_us.take();
         for (realm, recorder) in self.tally.realms.iter_mut().zip(&mut self.realm_commit_us) {
             realm.commit_us = recorder.take();
         }

@@ -18,6 +18,8 @@ pub struct Tally {
     pub overtime: Tick,
     pub realms: Vec<RealmTally>,
     pub purchase_wait_us: Histogram,
+    /// Replies to all but the writes of states. It is empty unless those are large.
+    pub small_reply_us: Histogram,
     pub offered_ops: f64,
     pub unsent_ops: u64,
     pub actions_taken_over: u64,
@@ -98,6 +100,7 @@ impl Tally {
         });
         self.overtime.merge(&other.overtime);
         self.purchase_wait_us.merge(&other.purchase_wait_us);
+        self.small_reply_us.merge(&other.small_reply_us);
         self.offered_ops += other.offered_ops;
         self.unsent_ops += other.unsent_ops;
         self.actions_taken_over += other.actions_taken_over;

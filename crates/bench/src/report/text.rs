@@ -13,6 +13,13 @@ impl Percentiles<f64> {
     }
 }
 
+impl Percentiles<u64> {
+    fn in_us(&self) -> String {
+        let Percentiles { p50, p99, p999, max } = self;
+        format!("p50 {p50} µs   p99 {p99} µs   p99.9 {p999} µs   max {max} µs")
+    }
+}
+
 impl Report {
     fn rows(&self) -> Vec<(String, String)> {
         let mut rows = Vec::new();
@@ -31,8 +38,10 @@ impl Report {
         if self.unsent_ops > 0 {
             row("", format!("FELL BEHIND: {} were due but never sent", Count(self.unsent_ops)));
         }
-        let Percentiles { p50, p99, p999, max } = self.reply_us;
-        row("reply", format!("p50 {p50} µs   p99 {p99} µs   p99.9 {p999} µs   max {max} µs"));
+        row("reply", self.reply_us.in_us());
+        if self.small_reply_us.max > 0 {
+            row("  small", self.small_reply_us.in_us());
+        }
         row("", format!("longest gap in answers {:.1} ms", self.longest_gap_ms));
         for (name, times) in [("commit", &self.commit_ms), ("purchase", &self.purchase_wait_ms)] {
             if times.max > 0.0 {

@@ -301,11 +301,13 @@ fn is_slow_to_load(shard: &Shard, tuning: &Tuning) -> bool {
         && effects * f64::from(tuning.snapshot_bytes_per_effect) > live
 }
 
-/// The last snapshot tells the size of the live data, unless much has been deleted since.
+/// The last snapshot tells the size of the live data, unless much has been deleted or added since.
+/// Data that is added leaves nothing in the log for a snapshot to free.
 fn files_and_live_bytes(shard: &Shard) -> (f64, f64) {
-    let footprint = shard.writer.footprint();
-    let live = footprint.snapshot_bytes.min(shard.memory_bytes() as u64);
-    ((footprint.snapshot_bytes + footprint.log_bytes) as f64, live as f64)
+    let (footprint, memory) = (shard.writer.footprint(), shard.memory_bytes() as f64);
+    let files = (footprint.snapshot_bytes + footprint.log_bytes) as f64;
+    let growth = shard.files.memory_at_snapshot.map_or(1.0, |it| (memory / it as f64).max(1.0));
+    (files, (footprint.snapshot_bytes as f64 * growth).min(memory).min(files))
 }
 
 /// The amplification at which a worker starts a snapshot. Each of a node's has its own, and so its

@@ -130,6 +130,9 @@ impl Snapshot {
                     shard.writer.end_snapshot_at(to, end, now);
                     shard.files.padded_bytes -= self.padded_bytes;
                     shard.files.log_effects -= self.log_effects;
+                    if to == Recipient::All {
+                        shard.files.memory_at_snapshot = Some(shard.memory_bytes());
+                    }
                     cx.timers.set_by(Timer::Tend, now);
                     return cx.timers.set_by(Timer::Chores, now);
                 }

@@ -17,6 +17,8 @@ pub(crate) struct Files {
     pub padded_bytes: u64,
     /// How many effects a load would replay after the snapshot. A slow one counts as many.
     pub log_effects: u64,
+    /// What its data took in memory when its last snapshot ended, if that was in this epoch.
+    pub memory_at_snapshot: Option<usize>,
     /// Since when its disks have had only their reserve left.
     pub full_since: Option<Time>,
     /// Since when its log has been due for compaction.
@@ -56,6 +58,7 @@ impl Default for Files {
             allowance: None,
             padded_bytes: 0,
             log_effects: 0,
+            memory_at_snapshot: None,
             full_since: None,
             due_since: None,
             stopped_at: None,
