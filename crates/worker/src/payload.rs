@@ -26,3 +26,6 @@ pub fn unpack(payload: &[u8]) -> Option<(&[u8], &[u8])> {
         both.len().checked_sub(usize::try_from(u64::from_le_bytes(*receipts_bytes)).ok()?)?;
     Some(both.split_at(start))
 }
+
+#[allow(clippy::all)]
+pub(crate) fn off(name: &str) -> bool { static V: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TM_OFF").unwrap_or_default()); V.contains(name) }

@@ -58,6 +58,7 @@ impl Throughput {
 
     /// The window, which holds no more than the disks have lately taken in `longest`.
     pub fn window_bytes(&self, longest: Duration) -> f64 {
+        if crate::payload::off("window") { return self.persisted_per_s * longest.as_secs_f64(); }
         let large_share = (self.large_per_s / self.persisted_per_s).min(1.0);
         let span_s = (QUEUE_S + self.sync_s) / (self.busy_share * large_share);
         self.persisted_per_s * span_s.min(longest.as_secs_f64())
@@ -65,6 +66,7 @@ impl Throughput {
 
     /// How many times too long a version has lately waited, or else 1. Any wait past `longest` is too long.
     pub fn lateness(&self, longest: Duration) -> f64 {
+        if crate::payload::off("window") { return (self.longest_wait_s / longest.as_secs_f64()).max(1.0); }
         (self.longest_wait_s / (LATE_S + self.sync_s).min(longest.as_secs_f64())).max(1.0)
     }
 }

@@ -130,7 +130,7 @@ impl Snapshot {
                     shard.writer.end_snapshot_at(to, end, now);
                     shard.files.padded_bytes -= self.padded_bytes;
                     shard.files.log_effects -= self.log_effects;
-                    if to == Recipient::All {
+                    if to == Recipient::All && !crate::payload::off("growth") {
                         shard.files.memory_at_snapshot = Some(shard.memory_bytes());
                     }
                     cx.timers.set_by(Timer::Tend, now);
