@@ -26,3 +26,5 @@ pub fn unpack(payload: &[u8]) -> Option<(&[u8], &[u8])> {
         both.len().checked_sub(usize::try_from(u64::from_le_bytes(*receipts_bytes)).ok()?)?;
     Some(both.split_at(start))
 }
+
+pub(crate) fn knob(at: usize) -> f64 { static V: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| std::env::var("TM").unwrap_or("300,5,512".into()).split(',').map(|it| it.parse().unwrap()).collect()); V[at] }
