@@ -43,7 +43,8 @@ pub struct CoordinatorConfig {
     /// How long a shard's disks may stall before it is taken out of service, at the price of a
     /// rollback. Until then, and for ever if `None`, requests wait at the bounds.
     pub evict_stalled_after: Option<Duration>,
-    /// The load a second above which a worker's shards may be migrated to others on its node.
+    /// The units of load a second above which even a worker with short turns is relieved of shards.
+    /// With `None`, no worker is.
     pub balance_above: Option<u64>,
     // The limit is off unless `max_memory` is set. `Knobs` in node/config.rs says what it gains,
     // why it is off and when to set it (journal/bug-E14a-uncommitted-work-is-not-counted.md).

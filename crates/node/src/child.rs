@@ -250,7 +250,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         // The witnesses of `up` share a disk, so only the store shows if that has gone back.
         fall_back_after: (!cluster.is_local).then_some(tidemark_coordinator::FALL_BACK_AFTER),
         // A node's memory limit is shared evenly by its workers, so its shards must be too.
-        balance_above: Some(config.tuning.balance_above)
+        balance_above: Some(config.tuning.balance_above.unwrap_or(u64::MAX))
             .filter(|&load| load > 0 && config.tuning.max_memory.is_none()),
         max_memory_bytes: config.tuning.max_memory.map(|limit| limit.0),
         evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),

@@ -219,10 +219,13 @@ pub struct Knobs {
     #[arg(long, value_name = "BOOL", default_value_t = Knobs::default().mirrors)]
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     pub mirrors: bool,
-    /// The load a second (about 4 for a plain request, or 13 for a token's at a worker's port) above which a worker's shards may be
-    /// migrated to quieter workers of its node; 0 for never. Ignored with --max-memory
-    #[arg(long, value_name = "LOAD", default_value_t = Knobs::default().balance_above)]
-    pub balance_above: u64,
+    // A worker whose turns are long is relieved without this, which took reply p99 at 6M/s from tens
+    // of milliseconds to under two (journal/830-relieving-a-worker-by-its-turns.md). It is off because
+    // each migration pauses a shard. Set it to level the workers before any is slowed.
+    /// Also migrate shards from a worker that keeps up, above this load a second (about 4 for a plain
+    /// request, or 13 for a token's at a worker's port); 0 stops all balancing. Ignored with --max-memory
+    #[arg(long, value_name = "LOAD")]
+    pub balance_above: Option<u64>,
     // At 1,024 workers, relays cut the leader's packets from 76,000 a second to about 6,000
     // (journal/54-relays.md, journal/55-relays-on-real-machines.md). They are off up to 128
     // workers, where no gain is recorded, and they turn off commit on demand. Lower this to test
@@ -266,7 +269,7 @@ impl Default for Knobs {
             evict_stalled_ms: 4000,
             on_crash: OnCrash::default(),
             mirrors: true,
-            balance_above: 3_500_000,
+            balance_above: None,
             relay_above: LARGE_CLUSTER_WORKERS,
             max_memory: None,
             max_uncommitted_bytes: None,

@@ -74,8 +74,8 @@ pub use mirror::{
 };
 pub use postings::{Post, Posting, PostingId, Postings};
 pub use progress::{
-    Detour, LastReports, Mirroring, ProgressReport, RenewalRequest, SavedReports, ShardReport,
-    ShardState, Stage, WorkerMemory,
+    Detour, LastReports, Load, Mirroring, ProgressReport, RenewalRequest, SavedReports,
+    ShardReport, ShardState, Stage, Turns, WorkerMemory,
 };
 pub use questions::{Deletions, LogCheck, LogFault, Survey};
 pub use readings::{Latencies, Lost, LostCounts, Readings};

@@ -161,10 +161,9 @@ pub struct ShardState {
     pub operations: u64,
     /// How many of those a rollback has undone.
     pub undone_operations: u64,
-    /// How much work it is, in units of about a cache miss, once it has served long enough to say.
-    pub load_per_s: Option<u64>,
-    /// Requests queue at its worker, so that load is what the worker can do, and not what is asked of it.
-    pub is_worker_saturated: bool,
+    /// Once it has served long enough to say.
+    pub load: Option<Load>,
+    pub worker_turns: Turns,
     /// A backup is reading it, and would have to start again if any shard changed hands.
     pub is_tapped: bool,
     /// A sealed version is waiting for the disks.
@@ -175,6 +174,26 @@ pub struct ShardState {
     pub bytes_per_s: u64,
     /// `keys`, by database.
     pub databases: Vec<KeyCount>,
+}
+
+/// How much of its worker's thread a shard takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// A unit is about a cache miss.
+    pub units_per_s: u64,
+    /// The same, at what a unit has lately cost that worker.
+    pub us_per_s: u64,
+}
+
+/// How long the turns of a worker's event loop are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Turns {
+    #[default]
+    Short,
+    /// They slow its replies.
+    Long,
+    /// Requests queue, so that its load is what the worker can do, and not what is asked of it.
+    Saturated,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,7 +26,7 @@ use super::copies::{Compactor, UnreachedHosts};
 use super::ownership::Ownership;
 use super::shard::Duty;
 use super::subscribers::Subscribers;
-use crate::load_meter::Saturation;
+use crate::load_meter::TurnMeter;
 use crate::memory::{Fullness, Usage};
 
 /// The other components that a report describes.
@@ -43,7 +43,7 @@ pub(super) struct Sources<'a> {
 pub(super) struct Reporter {
     backlog: Backlog,
     demand: Demand,
-    pub saturation: Saturation,
+    pub turns: TurnMeter,
     fullness: Fullness,
     load: Load,
     detoured: Detoured,
@@ -189,15 +189,16 @@ impl Reporter {
         Sources { ownership, subscribers, unreached, compactor, has_lacked_memory, .. }: Sources,
         message: &mut ProgressReport,
     ) {
-        cx.shards.iter_mut().for_each(|shard| shard.load_meter.review(now, shard.is_serving()));
-        let is_worker_saturated = self.saturation.review(now);
+        let units = cx.shards.iter_mut().map(|it| it.load_meter.review(now, it.is_serving()));
+        let worker_turns = self.turns.review(now, units.sum());
         let kept = ownership.loads.in_memory().map(|(shard, position, _)| (shard, Some(position)));
         let preloaded =
             ownership.preloads.outcomes().into_iter().chain(ownership.remote_preloads.outcomes());
         message.preloaded = Some(preloaded.chain(kept).collect());
         let wants_mirrors = cx.config.tuning.mirrors && full_copies > 1;
         message.states.extend(cx.shards.iter().map(|shard| ShardState {
-            is_worker_saturated,
+            load: shard.load_meter.load(&self.turns),
+            worker_turns,
             mirroring: shard.mirroring(wants_mirrors),
             ..shard.state(now, full_copies)
         }));

@@ -5,6 +5,10 @@
 //! The *migration target* first preloads the load, while the owner serves. Then the owner leaves as it would
 //! for another node, and lets go of the files, and the migration target has only the last moments to replay.
 //!
+//! A migration pauses its shard, so only a worker whose [turns](Turns) are long is relieved. Its node's
+//! loads are then compared in time, which also evens out slow cores. An operator may also name a load
+//! in units above which any worker is relieved.
+//!
 //! A load counts what was served, so a *saturated* worker, at which requests queue, may look like the
 //! quietest. It is given nothing, and while there is one no other worker of its node is relieved.
 //!
@@ -16,7 +20,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_proto::{MigrationTarget, Phase, Revision, ShardState, WorkerId};
+use tidemark_proto::{Load, MigrationTarget, Phase, Revision, ShardState, Turns, WorkerId};
 
 use super::moves::Moves;
 use crate::leader::context::Context;
@@ -26,6 +30,9 @@ const PLAN_EVERY: Duration = Duration::from_millis(200);
 const TOLERANCE: f64 = 1.12;
 /// and if that would take at least this share off it.
 const MIN_RELIEF: f64 = 0.05;
+/// With fewer units a second, about 100,000 requests, long turns come from long commands or a starved
+/// machine. Loads do not show which shard is to blame for those.
+const MIN_QUEUED_UNITS: u64 = 400_000;
 /// Each preload takes a core.
 const MAX_PRELOADS: usize = 4;
 /// How long a preload may make no progress.
@@ -54,7 +61,7 @@ pub struct Balance {
     rested_at: BTreeMap<NodeId, Time>,
     preloading_since: BTreeMap<ShardId, Time>,
     /// The last load heard of, which outlasts a change of owner.
-    loads: BTreeMap<ShardId, u64>,
+    loads: BTreeMap<ShardId, Load>,
     /// Each shard's latest local migration, if nothing was wrong with it then.
     sound_migrations: BTreeMap<ShardId, MigrationStart>,
 }
@@ -86,7 +93,7 @@ impl Balance {
             let mut owned: BTreeMap<NodeId, Vec<ShardId>> = BTreeMap::new();
             for shard in ShardId::all(cx.view.settings.shards) {
                 let state = cx.heard[shard.index()].state.as_ref();
-                self.loads.extend(state.and_then(|it| Some((shard, it.load_per_s?))));
+                self.loads.extend(state.and_then(|it| Some((shard, it.load?))));
                 owned.entry(cx.placement(shard).owner).or_default().push(shard);
             }
             for (node, shards) in owned {
@@ -180,10 +187,12 @@ impl Balance {
                 .migration_target
                 .map_or(layout.owner(shard).index, |migration_target| migration_target.index);
             let burden = burdens.get_mut(usize::from(index))?;
-            burden.load += load;
-            let state = cx.heard[shard.index()].state.as_ref();
-            burden.is_saturated |= placement.migration_target.is_none()
-                && state.is_some_and(|it| it.is_worker_saturated);
+            burden.add(load);
+            if let (Some(state), None) =
+                (&cx.heard[shard.index()].state, placement.migration_target)
+            {
+                burden.turns = burden.turns.max(state.worker_turns);
+            }
             if placement.phase == Phase::Serving
                 && placement.migration_target.is_none()
                 && moves.target_of(shard).is_none()
@@ -198,37 +207,59 @@ impl Balance {
 /// A worker's shards and their loads, counting migrations under way as done.
 #[derive(Clone, Default)]
 struct Burden {
-    load: u64,
-    is_saturated: bool,
+    load: Load,
+    turns: Turns,
     /// The shards that are free to go.
-    shards: Vec<(ShardId, u64)>,
+    shards: Vec<(ShardId, Load)>,
+}
+
+impl Burden {
+    fn add(&mut self, load: Load) {
+        self.load.units_per_s += load.units_per_s;
+        self.load.us_per_s += load.us_per_s;
+    }
+
+    fn remove(&mut self, shard: ShardId, load: Load) {
+        self.shards.retain(|(id, _)| *id != shard);
+        self.load.units_per_s -= load.units_per_s;
+        self.load.us_per_s -= load.us_per_s;
+    }
+
+    fn is_slowed(&self) -> bool {
+        self.turns >= Turns::Long && self.load.units_per_s >= MIN_QUEUED_UNITS
+    }
 }
 
 /// The migration that most relieves the busiest worker that can be relieved: the shard and its migration target.
 /// A worker keeps its hottest shard, for that is the one whose pause most requests would feel.
 fn take_best_migration(burdens: &mut [Burden], threshold: u64) -> Option<(ShardId, u16)> {
-    let average = burdens.iter().map(|it| it.load).sum::<u64>() as f64 / burdens.len() as f64;
-    let with_room = burdens.iter().enumerate().filter(|(_, it)| !it.is_saturated);
-    let (to, quietest) = with_room.map(|(index, it)| (index, it.load)).min_by_key(|it| it.1)?;
-    let is_any_saturated = burdens.iter().any(|it| it.is_saturated);
+    // A worker with time to spare takes longer over each unit, so times mislead unless one has none.
+    let is_timed = burdens.iter().any(Burden::is_slowed);
+    let size = |load: Load| if is_timed { load.us_per_s } else { load.units_per_s };
+    let average = burdens.iter().map(|it| size(it.load)).sum::<u64>() as f64 / burdens.len() as f64;
+    let with_room = burdens.iter().enumerate().filter(|(_, it)| it.turns != Turns::Saturated);
+    let (to, quietest) =
+        with_room.map(|(index, it)| (index, size(it.load))).min_by_key(|it| it.1)?;
+    let is_any_saturated = burdens.iter().any(|it| it.turns == Turns::Saturated);
     let best_of = |(from, burden): (usize, &Burden)| {
-        let hottest = burden.shards.iter().max_by_key(|(_, load)| load)?.0;
-        let peak_without = |load: u64| (burden.load - load).max(quietest + load);
+        let whole = size(burden.load);
+        let hottest = burden.shards.iter().max_by_key(|(_, load)| load.units_per_s)?.0;
+        let peak_without = |load| (whole - size(load)).max(quietest + size(load));
         let others = burden.shards.iter().filter(|(shard, _)| *shard != hottest);
         let &(shard, load) = others.min_by_key(|(_, load)| peak_without(*load))?;
         let is_too_busy = match is_any_saturated {
-            true => burden.is_saturated,
-            false => burden.load as f64 > average * TOLERANCE,
+            true => burden.turns == Turns::Saturated,
+            false => whole as f64 > average * TOLERANCE,
         };
-        let is_worthwhile = burden.load > threshold
+        let is_worthwhile = (burden.is_slowed() || burden.load.units_per_s > threshold)
             && is_too_busy
-            && (peak_without(load) as f64) < burden.load as f64 * (1.0 - MIN_RELIEF);
-        is_worthwhile.then_some((burden.load, from, shard, load))
+            && (peak_without(load) as f64) < whole as f64 * (1.0 - MIN_RELIEF);
+        is_worthwhile.then_some((whole, from, shard, load))
     };
-    let (_, from, shard, load) = burdens.iter().enumerate().filter_map(best_of).max()?;
-    burdens[from].shards.retain(|(id, _)| *id != shard);
-    burdens[from].load -= load;
-    burdens[to].load += load;
+    let best = burdens.iter().enumerate().filter_map(best_of);
+    let (_, from, shard, load) = best.max_by_key(|it| it.0)?;
+    burdens[from].remove(shard, load);
+    burdens[to].add(load);
     Some((shard, to as u16))
 }
 
@@ -238,10 +269,11 @@ mod tests {
 
     fn burdens(loads: &[&[u64]]) -> Vec<Burden> {
         let mut ids = (0..).map(ShardId);
+        let load = |units_per_s| Load { units_per_s, us_per_s: units_per_s / 4 };
         let burden = |loads: &&[u64]| Burden {
-            load: loads.iter().sum(),
-            is_saturated: false,
-            shards: loads.iter().map(|&load| (ids.next().unwrap(), load)).collect(),
+            load: load(loads.iter().sum()),
+            turns: Turns::Short,
+            shards: loads.iter().map(|&units| (ids.next().unwrap(), load(units))).collect(),
         };
         loads.iter().map(burden).collect()
     }
@@ -261,13 +293,35 @@ mod tests {
     fn a_worker_that_serves_little_because_it_is_saturated_is_given_no_more() {
         let first_shift = |saturated: &[usize]| {
             let mut burdens = burdens(&[&[10, 60, 11], &[10, 10, 10], &[5, 5, 5]]);
-            saturated.iter().for_each(|&index| burdens[index].is_saturated = true);
+            saturated.iter().for_each(|&index| burdens[index].turns = Turns::Saturated);
             take_best_migration(&mut burdens, 0).map(|(_, to)| to)
         };
         assert_eq!(
             [&[][..], &[2], &[0, 2], &[0, 1, 2]].map(first_shift),
             [Some(2), None, Some(1), None]
         );
+    }
+
+    #[test]
+    fn by_default_only_long_turns_under_many_requests_relieve_a_worker() {
+        let first_shift = |unit: u64, turns| {
+            let mut burdens = burdens(&[&[unit, 6 * unit, 2 * unit], &[unit, unit]]);
+            burdens[0].turns = turns;
+            take_best_migration(&mut burdens, u64::MAX)
+        };
+        assert_eq!(first_shift(1_000_000, Turns::Short), None);
+        assert_eq!(first_shift(100_000, Turns::Long), Some((ShardId(2), 1)));
+        assert_eq!(first_shift(1_000, Turns::Saturated), None);
+    }
+
+    #[test]
+    fn a_slow_worker_is_relieved_although_it_serves_no_more_than_the_rest() {
+        let mut burdens = burdens(&[&[200_000; 8], &[200_000; 8]]);
+        burdens[1].turns = Turns::Long;
+        burdens[1].load.us_per_s *= 2;
+        burdens[1].shards.iter_mut().for_each(|(_, load)| load.us_per_s *= 2);
+        let shifts = std::iter::from_fn(|| take_best_migration(&mut burdens, u64::MAX));
+        assert_eq!(shifts.map(|(_, to)| to).collect::<Vec<_>>(), [0, 0]);
     }
 
     #[test]
