@@ -1,39 +1,43 @@
-//! Counts of times, in buckets a sixty-fourth of their value wide. Percentiles round up.
+//! Counts of times, to two significant digits. Percentiles round up.
 
 use serde::{Deserialize, Serialize};
 
-const PRECISION_BITS: u32 = 6;
+const SIGNIFICANT_DIGITS: u8 = 2;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Recorder {
-    counts: Vec<u64>,
+    counts: hdrhistogram::Histogram<u64>,
     max: u64,
+}
+
+impl Default for Recorder {
+    fn default() -> Recorder {
+        let counts = hdrhistogram::Histogram::new(SIGNIFICANT_DIGITS);
+        Recorder { counts: counts.expect("it allows five digits"), max: 0 }
+    }
 }
 
 impl Recorder {
     #[inline]
     pub fn record(&mut self, value: u64, count: u64) {
-        let shift = (value >> PRECISION_BITS | 1).ilog2();
-        let bucket = ((u64::from(shift) << PRECISION_BITS) + (value >> shift)) as usize;
-        if bucket >= self.counts.len() {
-            self.counts.resize(bucket + 1, 0);
-        }
-        self.counts[bucket] += count;
+        self.counts.record_n(value, count).expect("it grows to fit");
         self.max = self.max.max(value);
     }
 
     /// What has been recorded since the last call.
     pub fn take(&mut self) -> Histogram {
-        let used = (0..).zip(self.counts.drain(..)).filter(|&(_, count)| count > 0);
-        Histogram { buckets: used.collect(), max: std::mem::take(&mut self.max) }
+        let used = self.counts.iter_recorded();
+        let buckets = used.map(|it| (it.value_iterated_to(), it.count_at_value())).collect();
+        self.counts.reset();
+        Histogram { buckets, max: std::mem::take(&mut self.max) }
     }
 }
 
 /// Sparse, so that one can be kept for every tick of a run and sent between machines.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Histogram {
-    /// `(bucket, count)`, in order.
-    buckets: Vec<(u16, u64)>,
+    /// Each bucket's highest value and its count, in order.
+    buckets: Vec<(u64, u64)>,
     max: u64,
 }
 
@@ -59,11 +63,7 @@ impl Histogram {
             owed = owed.saturating_sub(count);
             owed == 0
         });
-        reached.map_or(self.max, |&(bucket, _)| {
-            let shift = (bucket >> PRECISION_BITS).saturating_sub(1);
-            let top = u64::from(bucket - (shift << PRECISION_BITS));
-            (top << shift | ((1 << shift) - 1)).min(self.max)
-        })
+        reached.map_or(self.max, |&(highest, _)| highest.min(self.max))
     }
 }
 
