@@ -3,8 +3,8 @@
     python3 scripts/performance PART [ARGUMENT…]
 
 TIDEMARK names the binary, TMPDIR the disk under test, and PORT the first of 1,000 free ports.
-SCALE=0.1 takes a tenth of the players and rates. Reply times print as p50/p99/p99.9, and commit
-times as p99. A wrong answer ends the run.
+SCALE=0.1 takes a tenth of the players and rates. UP_FLAGS and BENCH_FLAGS add to the flags of
+`main-job`. Reply times print as p50/p99/p99.9, and commit times as p99. A wrong answer ends the run.
 """
 
 import contextlib
@@ -17,10 +17,12 @@ from pathlib import Path
 import cluster
 import features
 import libraries
+import main_job
 import plot
 import rates
 import recovery
 import resp
+import training
 import waits
 
 
@@ -36,7 +38,7 @@ def draw():
 
 
 def everything():
-    """all of the above but `baseline`, `peaks`, `without` and `stall`, in about an hour; writes latency.svg"""
+    """all of the above but `baseline`, `peaks`, `without`, `stall` and `train`, in about an hour; writes latency.svg"""
     machine()
     for_plot = io.StringIO()
     with contextlib.redirect_stdout(for_plot):
@@ -54,14 +56,14 @@ def everything():
 OTHERS = [
     *(rates.workloads, rates.overload, rates.layout, rates.tls, resp.gateway, resp.gateway_tls),
     *(resp.tokens, resp.fast_port, resp.durable_port),
-    *(cluster.valkey, cluster.cluster_port, cluster.cluster_tokens, cluster.lone_write),
+    *(main_job.main_job, cluster.valkey, cluster.lone_write),
     *(waits.quiet_wait, waits.busy_wait),
     *(recovery.footprint, recovery.redis_footprint, recovery.kill),
     *(recovery.realm_kill, recovery.realm_freeze),
     *(libraries.client, libraries.programs, libraries.python_and_typescript, features.features),
 ]
 PARTS = [machine, rates.sweep, rates.redis, rates.echo, rates.baseline, rates.peaks, rates.without, *OTHERS]
-PARTS += [recovery.stall, draw, everything]
+PARTS += [recovery.stall, training.train, draw, everything]
 
 
 def parse(word):

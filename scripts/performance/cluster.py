@@ -1,6 +1,5 @@
-"""The main job through cluster clients: Valkey Cluster beside Tidemark's cluster ports."""
+"""Valkey Cluster in any shape, and a lone committed write."""
 
-import os
 import socket
 import time
 from pathlib import Path
@@ -10,7 +9,6 @@ import rates
 import rig
 
 SECONDS = 8
-CLUSTER_PORT = 6
 
 
 def written_bytes(pids: Any) -> int:
@@ -40,28 +38,9 @@ def valkey(masters: int = 48, io_threads: int = 1, threads: int = 6, fsync: str 
         run(f"valkey {masters}x{io_threads}+{threads} {fsync}", cluster, millions, "--threads", threads)
 
 
-def shape(copies: int) -> list[object]:
-    """UP_FLAGS adds to it, such as `--workers 20`."""
-    return [*(["--copies", copies, "--nodes", 4] if copies > 1 else []), *os.environ.get("UP_FLAGS", "").split()]
-
-
-def cluster_port(copies: int = 1, threads: int = 12, *millions: float) -> None:
-    """[COPIES THREADS MILLIONS…]  the same against Tidemark's fast cluster port"""
-    with rig.tidemark(*shape(copies)) as cluster:
-        host = "127.0.0.10" if copies > 1 else "127.0.0.1"
-        cluster.target = ["--redis", f"{host}:{rig.PORT + CLUSTER_PORT}"]
-        run(f"cluster port, {copies} copies +{threads}", cluster, millions, "--threads", threads)
-
-
-def cluster_tokens(copies: int = 1, threads: int = 10, *millions: float) -> None:
-    """[COPIES THREADS MILLIONS…]  token sessions, straight to the workers"""
-    with rig.tidemark(*shape(copies)) as cluster:
-        run(f"cluster tokens, {copies} copies +{threads}", cluster, millions, "--client", "cluster", "--threads", threads)
-
-
 def lone_write(copies: int = 2) -> None:
     """[COPIES]  one client's committed writes, one after another, on each port that waits for the commit"""
-    with rig.tidemark(*shape(copies)):
+    with rig.tidemark(*rig.shape(copies)):
         gateway = "127.0.0.1"
         with socket.create_connection((gateway, rig.PORT + 7)) as seed:
             seed.sendall(rig.encode("GET", "key"))

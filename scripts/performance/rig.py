@@ -20,6 +20,8 @@ PORT = int(os.environ.get("PORT", 7379))
 # Shrinks sessions and rates, for a small machine.
 SCALE = float(os.environ.get("SCALE", 1))
 SLOTS = 16384
+# How far the fast cluster port is above the first.
+CLUSTER_PORT = 6
 PATIENCE_S = 120
 
 
@@ -102,6 +104,10 @@ class Tidemark:
             raise RuntimeError(f"tidemark up failed: {log.read_text()}")
         return time.monotonic() - began
 
+    def stop(self):
+        self.up.terminate()
+        self.up.wait()
+
     def status(self):
         return json.loads(output(self.binary, "status", "--dir", self.directory, "--json"))
 
@@ -129,8 +135,12 @@ def tidemark(*flags, binary=TIDEMARK, prepare=contextlib.nullcontext):
             cluster.start()
             yield cluster
         finally:
-            cluster.up.terminate()
-            cluster.up.wait()
+            cluster.stop()
+
+
+def shape(copies):
+    """The flags of `up` for so many copies. UP_FLAGS adds to them, such as `--workers 20`."""
+    return [*(["--copies", copies, "--nodes", 4] if copies > 1 else []), *os.environ.get("UP_FLAGS", "").split()]
 
 
 class Redis:
