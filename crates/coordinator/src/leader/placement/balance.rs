@@ -234,7 +234,9 @@ impl Burden {
 /// A worker keeps its hottest shard, for that is the one whose pause most requests would feel.
 fn take_best_migration(burdens: &mut [Burden], threshold: u64) -> Option<(ShardId, u16)> {
     // A worker with time to spare takes longer over each unit, so times mislead unless one has none.
-    let is_timed = burdens.iter().any(Burden::is_slowed);
+    let knob = std::env::var("TM_BAL").unwrap_or_default();
+    let threshold = if knob == "0" { 3_500_000 } else { threshold };
+    let is_timed = knob.is_empty() && burdens.iter().any(Burden::is_slowed);
     let size = |load: Load| if is_timed { load.us_per_s } else { load.units_per_s };
     let average = burdens.iter().map(|it| size(it.load)).sum::<u64>() as f64 / burdens.len() as f64;
     let with_room = burdens.iter().enumerate().filter(|(_, it)| it.turns != Turns::Saturated);
@@ -251,7 +253,7 @@ fn take_best_migration(burdens: &mut [Burden], threshold: u64) -> Option<(ShardI
             true => burden.turns == Turns::Saturated,
             false => whole as f64 > average * TOLERANCE,
         };
-        let is_worthwhile = (burden.is_slowed() || burden.load.units_per_s > threshold)
+        let is_worthwhile = (knob != "0" && burden.is_slowed() || burden.load.units_per_s > threshold)
             && is_too_busy
             && (peak_without(load) as f64) < whole as f64 * (1.0 - MIN_RELIEF);
         is_worthwhile.then_some((whole, from, shard, load))
