@@ -64,7 +64,7 @@ impl<T> Core<T> {
 
     #[inline(never)]
     fn advance_once_mirrored(&mut self, now: Time, key: Key) {
-        if !self.awaits_mirror(now, key) {
+        if !self.awaits_mirror(key) {
             self.advance_current(now, key);
         }
     }
@@ -165,7 +165,7 @@ impl<T> Core<T> {
         self.deferred_at >= Some(time)
     }
 
-    fn hasten(&mut self, Edge { shard, version }: Edge) {
+    pub(super) fn hasten(&mut self, Edge { shard, version }: Edge) {
         let route = self.lanes.get(shard.index()).and_then(|lane| lane.route);
         let owner = route.and_then(|route| self.peers.open_link(route.peer));
         self.subscription.await_version(version, owner, &mut self.links);
@@ -215,6 +215,7 @@ impl<T> Core<T> {
                     NO_DEADLINE_YET => waited == u16::from(Request::MAX_VERSIONS_WAITED),
                     _ => due - now < self.max_exposure,
                 }),
+            is_plain: session.id() == SessionId::NONE,
             reply_limit: run.reply_limit,
             token: match run.kind {
                 Kind::Native => None,
@@ -299,7 +300,6 @@ impl<T> Core<T> {
                 self.meter.count(at.edge(), operations);
                 if part != Part::ANY {
                     self.count_in_part(at, operations);
-                    self.note_reply_on(link, at);
                 }
                 if body.len() > INLINE_REPLIES_BYTES && kind == Kind::Native {
                     self.note_kept(now, shard, slot);
@@ -457,7 +457,6 @@ impl<T> Core<T> {
     /// Gives up on the replies to all that is in flight to a shard.
     pub(super) fn recall(&mut self, now: Time, shard: ShardId) {
         self.waiters.wake_all(shard);
-        self.mirrors.shards[shard.index()].forget_question();
         let lane = &mut self.lanes[shard.index()];
         for slot in lane.slots() {
             let Some(key) = lane.holder(slot) else { continue };

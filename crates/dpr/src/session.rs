@@ -208,11 +208,16 @@ impl Session {
         let is_current =
             worldline == self.worldline || planted("an acknowledgement outlives its world-line");
         if is_current && self.unmirrored().is_some_and(|(at, seq)| at == shard && seq <= through) {
-            self.last_part = Part::ANY;
-            let (last, earlier) = self.spans.split_last().expect("it was unmirrored");
-            if has_span(earlier, last.edge()) {
-                self.spans.pop();
-            }
+            self.forget_last_part();
+        }
+    }
+
+    /// The last request no longer needs a span to itself.
+    #[inline]
+    fn forget_last_part(&mut self) {
+        self.last_part = Part::ANY;
+        if self.spans.split_last().is_some_and(|(last, earlier)| has_span(earlier, last.edge())) {
+            self.spans.pop();
         }
     }
 
@@ -225,7 +230,10 @@ impl Session {
     /// Completes a [`restore`](Self::restore).
     #[inline]
     pub fn restore_last_part(&mut self, part: Part) {
-        self.last_part = if self.spans.is_empty() { Part::ANY } else { part };
+        self.last_part = part;
+        if part == Part::ANY || self.spans.is_empty() {
+            self.forget_last_part();
+        }
     }
 
     /// Drops what has been committed, and follows rollbacks that cost the session nothing.

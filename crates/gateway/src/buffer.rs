@@ -7,6 +7,8 @@ const KEPT_BYTES: usize = 16 << 10;
 pub struct Buffer {
     bytes: Vec<u8>,
     taken: usize,
+    /// How many have been taken and are no longer in `bytes`.
+    dropped: usize,
 }
 
 impl Buffer {
@@ -14,6 +16,23 @@ impl Buffer {
     #[inline]
     pub fn bytes(&self) -> &[u8] {
         &self.bytes[self.taken..]
+    }
+
+    #[inline]
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes[self.taken..]
+    }
+
+    /// How many have ever been taken.
+    #[inline]
+    pub fn start(&self) -> usize {
+        self.dropped + self.taken
+    }
+
+    /// How many have ever been appended.
+    #[inline]
+    pub fn end(&self) -> usize {
+        self.dropped + self.bytes.len()
     }
 
     /// Only to append to.
@@ -28,6 +47,7 @@ impl Buffer {
         self.taken += count;
         let left = self.bytes.len() - self.taken;
         if left == 0 || self.taken > left.max(KEPT_BYTES) {
+            self.dropped += self.taken;
             self.bytes.drain(..std::mem::take(&mut self.taken));
             self.bytes.shrink_to(KEPT_BYTES.max(2 * left));
         }

@@ -18,7 +18,7 @@ use super::blocking::{Blocked, Leftovers};
 use super::buffer::Buffer;
 use super::catalog::Verb;
 use super::clients::Listing;
-use super::cluster::ClusterClient;
+use super::cluster::{ClusterClient, HeldTokens, UnmarkedToken};
 use super::data::{SentRun, Transaction};
 use super::libraries::Library;
 use super::limits::Holdings;
@@ -48,6 +48,7 @@ pub struct Conversation {
     /// Set on the ports for cluster clients.
     pub cluster_client: Option<ClusterClient>,
     pub output: Buffer,
+    pub held_tokens: HeldTokens,
     pub protocol: Protocol,
     pub database: Database,
     /// The connection's own session, unless the client has it.
@@ -131,6 +132,7 @@ impl Conversation {
             ports,
             cluster_client: None,
             output: Buffer::default(),
+            held_tokens: HeldTokens::default(),
             protocol: Protocol::Resp2,
             database: Database::SHARDED,
             session: Some(session),
@@ -324,7 +326,23 @@ impl Conversation {
     /// Puts the current command's reply in line, if it could not be sent at once.
     #[inline]
     pub fn file_reply(&mut self, turn: &mut Turn) {
+        self.file_reply_with(turn, None);
+    }
+
+    /// Counts all its output so far, and the current command's reply.
+    #[inline]
+    pub fn written_bytes(&self) -> usize {
+        self.output.end() + self.draft.len()
+    }
+
+    /// For a reply that began at that count, with a token that is to be held.
+    #[inline]
+    pub fn file_reply_with(&mut self, turn: &mut Turn, token: Option<(usize, UnmarkedToken)>) {
         if self.draft.is_empty() {
+            // The connection may have been given up since.
+            if let Some((start, token)) = token.filter(|_| !self.is_over) {
+                self.held_tokens.hold(start, token);
+            }
             return;
         }
         let reply = std::mem::replace(&mut self.draft, turn.spare.take());
@@ -333,7 +351,7 @@ impl Conversation {
         } else if !self.withheld.is_empty() {
             self.withheld.push(reply);
         } else if self.plain.is_empty() {
-            self.outbox.answer(self.place(), reply);
+            self.outbox.answer(self.place(), reply, token.map(|(_, it)| it));
         } else {
             self.plain.push_answered(&reply);
             turn.spare.give(reply);
@@ -382,6 +400,7 @@ impl Conversation {
     /// Ends without a word, and frees all that it holds. Its requests must not be completed.
     pub fn abandon(&mut self) {
         (self.output, self.draft, self.transaction, self.stranger_until) = Default::default();
+        self.held_tokens = HeldTokens::default();
         (self.outbox, self.plain) = (Outbox::default(), Pipeline::new(false));
         (self.withheld, self.watched, self.subscriber) = Default::default();
         (self.unsent_run, self.is_over) = (None, true);

@@ -74,14 +74,17 @@ struct Slot {
     alarm: Option<Time>,
     is_ready: bool,
     is_changed: bool,
+    is_holding: bool,
 }
 
 pub struct Gateway {
     config: GatewayConfig,
     slots: Vec<Option<Slot>>,
-    /// These three hold a connection at most once.
+    /// These four hold a connection at most once.
     ready: VecDeque<ConnectionId>,
     changed: VecDeque<ConnectionId>,
+    /// Those that hold tokens.
+    holding: Vec<ConnectionId>,
     alarms: BTreeSet<(Time, ConnectionId)>,
     holdings: Holdings,
     /// Since when those have been [full of replies](Holdings::is_full_of_replies).
@@ -123,6 +126,7 @@ impl Gateway {
             slots: Vec::new(),
             ready: VecDeque::new(),
             changed: VecDeque::new(),
+            holding: Vec::new(),
             alarms: BTreeSet::new(),
             holdings: Holdings::default(),
             full_since: None,
@@ -177,7 +181,14 @@ impl Gateway {
         }
         let connection = Connection::new(conversation, now.time);
         let holdings = Holdings::default();
-        let slot = Slot { connection, holdings, alarm: None, is_ready: false, is_changed: false };
+        let slot = Slot {
+            connection,
+            holdings,
+            alarm: None,
+            is_ready: false,
+            is_changed: false,
+            is_holding: false,
+        };
         assert!(self.slots[id.0].replace(slot).is_none(), "{id:?} is in use");
         self.wake(id);
     }
@@ -274,7 +285,7 @@ impl Gateway {
 
     #[inline]
     pub fn unsent(&self, id: ConnectionId) -> &[u8] {
-        self.connection(id).unsent()
+        self.connection(id).sendable()
     }
 
     /// False while the connection is too far ahead of its commands or behind with its replies.
@@ -312,6 +323,9 @@ impl Gateway {
         }
         if slot.is_ready {
             self.ready.retain(|&other| other != id);
+        }
+        if slot.is_holding {
+            self.holding.retain(|&other| other != id);
         }
         if slot.is_changed {
             self.changed.retain(|&other| other != id);
@@ -453,7 +467,12 @@ impl Gateway {
 
     #[inline]
     fn count(&mut self, id: ConnectionId) {
-        let slot = self.slot(id);
+        let slot = self.slots[id.0].as_mut().expect("only a connection that exists is counted");
+        if !slot.connection.held_tokens().is_empty()
+            && !std::mem::replace(&mut slot.is_holding, true)
+        {
+            self.holding.push(id);
+        }
         let holdings = slot.connection.holdings() - Holdings::ALLOWANCE;
         let before = std::mem::replace(&mut slot.holdings, holdings);
         self.holdings = self.holdings - before + holdings;

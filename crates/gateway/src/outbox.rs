@@ -10,6 +10,8 @@ use tidemark_client_core::Returned;
 use tidemark_dpr::cache::{prefetch, prefetch_bytes};
 use tidemark_dpr::{Session, SessionId, Time};
 
+use super::buffer::Buffer;
+use super::cluster::{HeldTokens, UnmarkedToken};
 use super::conversation::Pending;
 use super::limits::{Forecast, Holdings, KEPT_DEPTH, MAX_BACKLOG_BYTES, Room};
 use super::resp::Protocol;
@@ -54,7 +56,7 @@ pub struct Deferred {
 enum Place {
     Running(Running),
     Deferred(Box<(Running, Deferred)>),
-    Answered(Vec<u8>),
+    Answered(Vec<u8>, Option<UnmarkedToken>),
 }
 
 /// Empty buffers that a gateway's connections share, so that a reply which must wait its turn
@@ -165,7 +167,7 @@ impl Outbox {
     pub fn first_deferred(&mut self) -> Option<&mut Deferred> {
         match self.places.front_mut()? {
             Place::Deferred(both) => Some(&mut both.1),
-            Place::Running(_) | Place::Answered(_) => None,
+            Place::Running(_) | Place::Answered(..) => None,
         }
     }
 
@@ -195,16 +197,17 @@ impl Outbox {
     }
 
     #[inline]
-    pub fn answer(&mut self, place: PlaceId, reply: Vec<u8>) {
+    pub fn answer(&mut self, place: PlaceId, reply: Vec<u8>, token: Option<UnmarkedToken>) {
         self.holdings.replies += reply.capacity();
-        self.put(place, Place::Answered(reply));
+        self.put(place, Place::Answered(reply, token));
     }
 
     /// Moves every reply whose turn has come to `output`.
     #[inline]
-    pub fn drain(&mut self, output: &mut Vec<u8>, spare: &mut SpareBuffers) {
-        while let Some(Place::Answered(reply)) = self.places.front_mut() {
-            output.extend_from_slice(reply);
+    pub fn drain(&mut self, output: &mut Buffer, held: &mut HeldTokens, spare: &mut SpareBuffers) {
+        while let Some(Place::Answered(reply, token)) = self.places.front_mut() {
+            token.iter().for_each(|&token| held.hold(output.end(), token));
+            output.tail().extend_from_slice(reply);
             self.holdings.replies -= reply.capacity();
             spare.give(std::mem::take(reply));
             self.places.pop_front();
@@ -236,7 +239,7 @@ impl Outbox {
     #[inline]
     fn take(&mut self, place: PlaceId) -> Place {
         let index = self.index(place);
-        std::mem::replace(&mut self.places[index], Place::Answered(Vec::new()))
+        std::mem::replace(&mut self.places[index], Place::Answered(Vec::new(), None))
     }
 
     #[inline]

@@ -434,9 +434,9 @@ impl Conversation {
         session: &mut Session,
         writes: Option<ShardId>,
         basis: Basis,
-    ) {
+    ) -> usize {
         let receipt = writes.map(|shard| (shard, session.issued()));
-        write_token(turn, session, receipt, basis, self.reply().array(2));
+        write_token(turn, session, receipt, basis, self.reply().array(2))
     }
 
     /// However the wait or the confirmation ended, the view now shows why.
@@ -586,14 +586,20 @@ fn unfit_to_make_token(turn: &Turn) -> Option<Result<Step, Refusal>> {
     (!turn.core.may_make_token(turn.now)).then(outcome)
 }
 
+/// Returns the length of its text.
 fn write_token(
     turn: &Turn,
     session: &mut Session,
     receipt: Option<(ShardId, u64)>,
     basis: Basis,
     out: &mut Writer,
-) {
-    make_token(turn, session, receipt, basis, |text| _ = out.bulk(text));
+) -> usize {
+    let mut bytes = 0;
+    make_token(turn, session, receipt, basis, |text| {
+        out.bulk(text);
+        bytes = text.len();
+    });
+    bytes
 }
 
 /// Catching up first keeps the token short, and carries what this gateway knows to the next.

@@ -22,6 +22,8 @@ const TOKEN_REQUEST: u8 = 2;
 const REPLY: u8 = 3;
 /// Only on a trunk: the frames that follow belong to the channel that this one names.
 const CHANNEL: u8 = 4;
+/// A request that belongs to no session.
+const PLAIN_REQUEST: u8 = 5;
 /// Above its kind, a request says how many times [`ReplyLimit::NONE`] is halved to give its limit,
 /// and a message gives its [`Message::KIND`].
 const KIND_BITS: u8 = 3;
@@ -123,6 +125,8 @@ pub struct Request<'a> {
     pub versions_waited: u8,
     /// It has been deferred, and will soon time out.
     pub is_near_deadline: bool,
+    /// It belongs to no session, so its reply need not wait for a mirror. It has no token.
+    pub is_plain: bool,
     pub reply_limit: ReplyLimit,
     /// Present if the receipt is to be kept under the session's name rather than the slot's.
     pub token: Option<TokenClaim>,
@@ -174,7 +178,7 @@ pub struct Reply<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Ran(Version),
-    /// It ran on a shard that has a mirror, so the body ends with its [`Parts`](crate::Parts).
+    /// It ran, and its shard's mirror may yet lack it. The body ends with its [`Parts`](crate::Parts).
     Streamed(Version),
     /// Not now: the shard is at a bound, or elsewhere, or in another world-line, or has no lease.
     /// A worker queues nothing. The client waits a little, or for a newer view, and asks again.
@@ -243,7 +247,11 @@ impl<'a> Request<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let claim_bytes = self.token.map_or(0, |_| size_of::<ClaimTail>());
         let length = size_of::<RequestHead>() - LENGTH_BYTES + claim_bytes + self.commands.len();
-        let kind = if self.token.is_some() { TOKEN_REQUEST } else { REQUEST };
+        let kind = match self.token {
+            Some(_) => TOKEN_REQUEST,
+            None if self.is_plain => PLAIN_REQUEST,
+            None => REQUEST,
+        };
         let head = Head {
             length: (length as u32).into(),
             kind: kind | (ReplyLimit::NONE.0 - self.reply_limit.0) << KIND_BITS,
@@ -291,7 +299,7 @@ impl<'a> RequestFrame<'a> {
         let (frame, rest) = bytes.split_at_checked(frame_bytes(bytes)?)?;
         let (head, body) = RequestHead::ref_from_prefix(frame).ok()?;
         let (claim, commands) = match head.head.kind & KIND_MASK {
-            REQUEST => (None, body),
+            REQUEST | PLAIN_REQUEST => (None, body),
             TOKEN_REQUEST => {
                 ClaimTail::ref_from_prefix(body).ok().map(|(it, rest)| (Some(it), rest))?
             }
@@ -323,6 +331,7 @@ impl<'a> RequestFrame<'a> {
             versions_waited: (head.code & !ASKS_LAST_CHANGE) >> WAITED_SHIFT,
             is_near_deadline: head.code & IS_NEAR_DEADLINE != 0,
             asks_last_change: head.code & ASKS_LAST_CHANGE != 0,
+            is_plain: head.kind & KIND_MASK == PLAIN_REQUEST,
             reply_limit: ReplyLimit(ReplyLimit::NONE.0 - (head.kind >> KIND_BITS)),
             token: self.claim.map(|tail| TokenClaim {
                 session: SessionId(tail.session.get()),
@@ -360,6 +369,16 @@ impl<'a> RequestFrame<'a> {
 }
 
 impl<'a> Reply<'a> {
+    /// Appends the frame of a `Streamed` reply as one that `Ran`, without its parts.
+    #[inline]
+    pub fn append_marked(frame: &[u8], out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(&frame[..frame.len() - size_of::<crate::Parts>()]);
+        let length = length_since(start, out);
+        let (head, _) = Head::mut_from_prefix(&mut out[start..]).expect("it is a reply");
+        (head.length, head.code) = (length.into(), 0);
+    }
+
     #[inline(always)]
     fn decode(frame: &'a [u8]) -> Option<Reply<'a>> {
         let (head, body) = Head::ref_from_prefix(frame).ok()?;
@@ -493,7 +512,7 @@ impl<'a> Iterator for Frames<'a> {
         let decoded = frame_bytes(bytes).and_then(|size| {
             let (frame, rest) = bytes.split_at_checked(size)?;
             let frame = match *frame.get(LENGTH_BYTES)? {
-                kind if matches!(kind & KIND_MASK, REQUEST | TOKEN_REQUEST) => {
+                kind if matches!(kind & KIND_MASK, REQUEST | TOKEN_REQUEST | PLAIN_REQUEST) => {
                     Frame::Request(RequestFrame::split(frame)?.0.decode())
                 }
                 REPLY => Frame::Reply(Reply::decode(frame)?),

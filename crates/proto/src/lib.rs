@@ -72,7 +72,7 @@ pub use message::{
     WorkerToClient, WorkerToWorker,
 };
 pub use mirror::{
-    FromMirror, Keep, KeptOffer, Mirrored, NewStream, Notice, Parts, StopMirror, ToMirror,
+    FromMirror, Hold, Keep, KeptOffer, Mirrored, NewStream, Parts, StopMirror, ToMirror,
 };
 pub use postings::{Post, Posting, PostingId, Postings};
 pub use progress::{

@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_command::SubscriptionId;
 use tidemark_dpr::{
-    ClientId, ClusterId, Epoch, Incarnation, NodeId, Position, Seq, SessionId, ShardId, Time,
-    Version, WorldLine,
+    ClientId, ClusterId, Epoch, Incarnation, NodeId, Position, SessionId, ShardId, Time, Version,
+    WorldLine,
 };
 
 use crate::{
@@ -71,10 +71,6 @@ pub enum ClientToWorker {
     Lost(WorldLine, Lost),
     /// The answer to a chain that has no token has arrived, so its receipt need not be kept.
     ChainReceived(ShardId, SessionId),
-    /// A session waits for the shard to be mirrored this far. It is answered by a
-    /// [`Mirrored`](crate::Mirrored), if ever. So is each of the worker's later replies on this link, until
-    /// the end of the next version. Those answers may come from its mirror.
-    AwaitMirror(WorldLine, ShardId, Seq),
     /// Before `Subscribe`, from a gateway that has had no view, and so knows no cluster's id. A worker
     /// whose config has another name closes the link.
     OnlyIfNamed(NameDigest),

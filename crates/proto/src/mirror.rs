@@ -4,15 +4,14 @@
 
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::{
-    ClientId, Incarnation, MirrorStream, NodeId, Offer, Part, Position, Seq, ShardId, Version,
-    WorldLine,
+    Incarnation, MirrorStream, NodeId, Offer, Part, Position, Seq, ShardId, Version, WorldLine,
 };
-use zerocopy::little_endian::{U16, U32, U64, U128};
+use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::copy::Payload;
 use crate::frame::message_head;
-use crate::{Encoded, Frames, Revision};
+use crate::{Frames, Revision};
 
 /// On a link that has begun with `JobsFor`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,7 +74,7 @@ pub struct KeptOffer {
     pub holders: Vec<(NodeId, Incarnation)>,
 }
 
-/// Tells a client how far a shard is mirrored. One may follow every reply, so it is read in place.
+/// Tells a client how far a shard is mirrored, after a reply that left unmarked. It is read in place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Mirrored {
     pub worldline: WorldLine,
@@ -123,50 +122,15 @@ impl Mirrored {
     }
 }
 
-/// An owner asks its mirror to tell a client that a part has arrived. The stream must be on record.
-/// A mirror sends back those for clients that it has no link to.
-#[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
-#[repr(C)]
-pub struct Notice {
-    client: U128,
-    shard: U16,
-    stream_number: U64,
-    version: U64,
-    part: U32,
-}
-
-impl Notice {
-    /// No [`Message`](crate::Message) has it.
-    const KIND: u8 = 24;
-
-    #[inline]
-    pub fn new(client: ClientId, (shard, stream_number, seq): (ShardId, u64, Seq)) -> Notice {
-        Notice {
-            client: client.0.into(),
-            shard: shard.0.into(),
-            stream_number: stream_number.into(),
-            version: seq.version.0.into(),
-            part: seq.part.0.into(),
-        }
-    }
-
-    /// The inverse of [`new`](Self::new).
-    #[inline]
-    pub fn get(self) -> (ClientId, (ShardId, u64, Seq)) {
-        let seq = Seq { version: Version(self.version.get()), part: Part(self.part.get()) };
-        (ClientId(self.client.get()), (ShardId(self.shard.get()), self.stream_number.get(), seq))
-    }
-
-    #[inline]
-    pub fn encode_all(notices: &[Notice], out: &mut Vec<u8>) {
-        out.extend_from_slice(&message_head(Self::KIND, size_of_val(notices)));
-        out.extend_from_slice(notices.as_bytes());
-    }
-
-    #[inline]
-    pub fn all_in(message: Encoded<'_>) -> Option<&[Notice]> {
-        <[Notice]>::ref_from_bytes(message.body_if(Self::KIND)?).ok()
-    }
+/// What an owner makes of a session's reply that names a part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    /// The mirror should have the part in a moment.
+    Stays,
+    /// It leaves, and names no part. That is mirrored or committed, in the world-line in which it ran.
+    Marked,
+    /// It leaves as it is, and its session must wait.
+    Unmarked,
 }
 
 /// What ends the body of a [`Streamed`](crate::Outcome::Streamed) reply. Both are of its version.

@@ -29,7 +29,7 @@ fn edge() -> impl Strategy<Value = Edge> {
 
 prop_compose! {
     fn request()(
-        (worldline, shard, serial, stamp) in any::<(u32, u16, u64, u64)>(),
+        (worldline, shard, serial, stamp, is_plain) in any::<(u32, u16, u64, u64, bool)>(),
         slot in 0..tidemark_dpr::MAX_SLOTS as u16,
         after in option::of(edge()),
         attempt in select(&[Attempt::First, Attempt::Again, Attempt::Retry][..]),
@@ -41,7 +41,7 @@ prop_compose! {
         let token = claim.map(|(id, number, made_in)| TokenClaim { session: SessionId(id), number, made_in: WorldLine(made_in) });
         let (worldline, shard, stamp) = (WorldLine(worldline), ShardId(shard), Stamp(stamp));
         let commands = commands.leak();
-        Request { worldline, shard, slot, serial, after, stamp, attempt, asks_last_change, versions_waited, is_near_deadline, reply_limit, token, commands }
+        Request { worldline, shard, slot, serial, after, stamp, attempt, asks_last_change, versions_waited, is_near_deadline, is_plain: is_plain && token.is_none(), reply_limit, token, commands }
     }
 }
 

@@ -325,6 +325,7 @@ mod tests {
                 stamp: Default::default(),
                 attempt: tidemark_dpr::Attempt::First,
                 asks_last_change: false,
+                is_plain: false,
                 versions_waited: 1,
                 is_near_deadline: ms > near_ms(index),
                 reply_limit: tidemark_proto::ReplyLimit::at_least(0),

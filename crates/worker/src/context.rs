@@ -14,7 +14,7 @@ use tidemark_store::Audience;
 
 use super::WorkerConfig;
 use super::disk::{DiskTask, Inventory, Work};
-use super::mirrors::Askers;
+use super::mirrors::Holds;
 use super::shard::{Garbage, Shards};
 
 /// How often to look at timeouts, expiry and compaction while any shard has work outstanding.
@@ -33,6 +33,8 @@ pub(super) enum Timer {
     Outflow,
     /// Chains that were refused or have gone unanswered.
     Chains,
+    /// The mirror may have become late.
+    Mirror,
 }
 
 /// Who is at the other end of an accepted link.
@@ -74,7 +76,7 @@ pub(super) struct Context {
     pub links: Links,
     /// By link index. A later link may reuse an index, so each entry names its own.
     visitors: Vec<Option<(Link, Visitor)>>,
-    pub askers: Askers,
+    pub holds: Holds,
     pub uplink: Uplink,
     pub disk: DiskQueue,
     pub garbage: Garbage,
@@ -117,7 +119,7 @@ impl Context {
             is_stopping: false,
             links: Links::default(),
             visitors: Vec::new(),
-            askers: Askers::default(),
+            holds: Holds::default(),
             uplink: Uplink::new(&config.coordinators, config.relays.clone(), config.disk.cluster),
             disk: DiskQueue {
                 tasks: VecDeque::new(),

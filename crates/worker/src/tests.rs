@@ -181,6 +181,7 @@ impl Rig {
             asks_last_change: false,
             versions_waited: self.versions_waited,
             is_near_deadline: false,
+            is_plain: false,
             reply_limit: self.reply_limit,
             token: self.has_token.then_some(TokenClaim { session: self.session, number, made_in }),
             commands: &commands,

@@ -25,13 +25,15 @@ fn tell_mirrored(script: &mut Script, link: Link, worldline: u32, part: u32) {
 }
 
 #[test]
-fn a_session_asks_the_owner_and_goes_on_once_its_part_is_mirrored() {
+fn a_session_with_an_unmarked_reply_hastens_its_commit_and_goes_on_once_its_part_is_mirrored() {
     let script = &mut Script::new();
     let (session, link) = session_in(script, 3, 1);
     script.submit(session, 1);
     tell_mirrored(script, link, 1, 2);
     assert!(script.sent().is_empty());
-    assert!(script.messages.iter().any(|(_, it)| matches!(it, ClientToWorker::AwaitMirror(..))));
+    assert!(
+        script.messages.iter().any(|(_, it)| matches!(it, ClientToWorker::Awaited(_, Version(4))))
+    );
     tell_mirrored(script, link, 1, 3);
     assert_eq!(script.one_sent().request.shard, ShardId(1));
 }
@@ -60,25 +62,4 @@ fn what_was_mirrored_in_one_world_line_says_nothing_of_the_next() {
     assert!(script.sent().is_empty());
     tell_mirrored(script, link, 2, 2);
     script.one_sent();
-}
-
-#[test]
-fn the_owner_is_asked_again_only_for_a_reply_that_this_client_did_not_get() {
-    let questions = |script: &mut Script| {
-        assert!(script.sent().is_empty());
-        script.messages.iter().filter(|it| matches!(it.1, ClientToWorker::AwaitMirror(..))).count()
-    };
-    let script = &mut Script::new();
-    let (first, link) = session_in(script, 3, 1);
-    script.submit(first, 1);
-    let (second, _) = session_in(script, 5, 1);
-    script.submit(second, 1);
-    assert_eq!(questions(script), 1);
-    for (part, asked) in [(6, 2), (2, 2)] {
-        let (stranger, _) = session_in(&mut Script::new(), part, 1);
-        script.submit(stranger, 2);
-        assert_eq!(questions(script), asked);
-    }
-    tell_mirrored(script, link, 1, 2);
-    assert_eq!(script.one_sent().request.shard, ShardId(2));
 }

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use tidemark_client_core::Core;
 use tidemark_command::{shard_of, slot_of};
-use tidemark_dpr::{ClientId, Epoch, Now, ShardId, Time, long_turn};
-use tidemark_proto::{Endpoint, Event, Figures, Link, Links, Loopback, Revision, View, WorkerId};
+use tidemark_dpr::{ClientId, Epoch, Now, RanAt, ShardId, Time, WorldLine, long_turn};
+use tidemark_proto::{
+    Endpoint, Event, Figures, Hold, Link, Links, Loopback, Revision, View, WorkerId,
+};
 
 use super::senior::Handovers;
 use crate::{Gateway, Tag};
@@ -25,6 +27,8 @@ pub trait Host {
     fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]);
     /// Runs requests in order, up to the first that is not simple or does not run, and gives their replies.
     fn run_in_order(&mut self, now: Now, client: ClientId, requests: &[u8], replies: &mut Vec<u8>);
+    /// What becomes of one of those that names this part.
+    fn judge(&self, worldline: WorldLine, at: RanAt) -> Hold;
     fn view(&self) -> Option<&View>;
     fn shards(&self) -> impl Iterator<Item = ShardId>;
     /// Its share of the last census, and when that came.
@@ -197,11 +201,13 @@ impl Gateway {
             }
         }
         self.loopback = Some(loopback);
+        self.release_tokens(core, host);
     }
 
     /// Whether it and its worker have something for each other.
     #[inline]
     pub fn has_news(&self, core: &mut Core<Tag>, host: &mut impl Host) -> bool {
         self.loopback.as_ref().is_some_and(|it| it.has_news(core.links(), host.links()))
+            || self.may_release_tokens(host)
     }
 }

@@ -7,6 +7,7 @@
 
 mod admission;
 mod direct;
+mod held_tokens;
 mod hosting;
 mod old_lists;
 mod random_picks;
@@ -18,6 +19,7 @@ use std::net::SocketAddr;
 
 pub use admission::{Applicant, ClusterClient, slot_for_clients};
 pub use direct::{Call, Round};
+pub use held_tokens::{HeldTokens, UnmarkedToken};
 pub use hosting::{Home, Host};
 pub use senior::{HANDOVER_SPAN, Rank};
 

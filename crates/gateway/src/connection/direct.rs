@@ -1,14 +1,31 @@
 //! A connection's bytes, for the commands that go [the short way](crate::cluster).
 
-use tidemark_proto::{Frames, Token};
+use tidemark_proto::{Frames, Token, TokenKey};
 
 use super::Connection;
-use crate::cluster::{Call, Round};
-use crate::deadlines::with_grace;
+use crate::cluster::{Call, HeldTokens, Host, Round};
 use crate::resp::Parser;
 use crate::turn::Turn;
 
 impl Connection {
+    /// What is unsent, up to the first token that is held.
+    #[inline]
+    pub fn sendable(&self) -> &[u8] {
+        let unsent = self.unsent();
+        &unsent[..unsent.len().min(self.held_tokens().free_bytes(&self.conversation.output))]
+    }
+
+    #[inline]
+    pub fn held_tokens(&self) -> &HeldTokens {
+        &self.conversation.held_tokens
+    }
+
+    /// Returns whether more may be sent.
+    #[inline]
+    pub fn release_tokens(&mut self, key: &TokenKey, host: &impl Host) -> bool {
+        self.conversation.held_tokens.release(&mut self.conversation.output, key, host)
+    }
+
     #[inline]
     pub fn gather_direct(&mut self, turn: &mut Turn, round: &mut Round) {
         if self.input.bytes().is_empty() || !self.conversation.may_go_direct(turn) {
@@ -36,21 +53,13 @@ impl Connection {
         turn: &mut Turn,
         calls: &[Call],
         tokens: &mut impl Iterator<Item = &'a mut Token>,
-        (replies, waiting_commands): (&mut Frames, &mut &[u8]),
+        replies: &mut Frames,
     ) -> bool {
         let mut bytes = 0;
         let have_all_run = calls.iter().all(|&call| {
             let token = if call.has_token { tokens.next() } else { None };
-            let has_run = match token {
-                Some(token) if call.waits.is_some() => {
-                    let due = self.deadlines.next().expect("it was gathered");
-                    turn.deadline = with_grace(due, turn.now.time, turn.config.op_timeout);
-                    self.conversation.start_waiting(turn, call, token, waiting_commands);
-                    true
-                }
-                token => (replies.next_reply())
-                    .is_some_and(|reply| self.conversation.finish_direct(turn, call, token, reply)),
-            };
+            let has_run = (replies.next_reply())
+                .is_some_and(|reply| self.conversation.finish_direct(turn, call, token, reply));
             bytes += if has_run { call.input_bytes as usize } else { 0 };
             self.taken_commands += u64::from(has_run);
             has_run

@@ -228,6 +228,6 @@ impl Conversation {
         }
         self.file_reply(turn);
         (self.protocol, self.resumed) = (latest_protocol, None);
-        self.outbox.drain(self.output.tail(), turn.spare);
+        self.outbox.drain(&mut self.output, &mut self.held_tokens, turn.spare);
     }
 }

@@ -20,7 +20,7 @@ use super::peers::{Asked, ChainId, Peers};
 use super::queues::{Queues, Wait};
 use super::{Cost, Operation, Turn};
 use crate::context::Context;
-use crate::mirrors::is_safe;
+use crate::mirrors::may_step_follow;
 use crate::shard::{Shard, StepContext};
 
 #[derive(Default)]
@@ -104,7 +104,8 @@ impl Drivers {
     }
 
     pub fn handle_mirrored(&mut self, cx: &Context) {
-        let safe = self.places.awaiting_mirror.extract_if(.., |&mut (at, _)| is_safe(cx, at));
+        let safe =
+            self.places.awaiting_mirror.extract_if(.., |&mut (at, _)| may_step_follow(cx, at));
         self.places.ready.extend(safe.map(|(_, chain)| chain));
     }
 
@@ -312,7 +313,7 @@ impl Drive<'_, '_> {
 
     /// No operation on `shard` may follow from what only this machine knows of another.
     fn await_mirrors(&mut self, shard: ShardId) -> ControlFlow<Halt> {
-        let is_awaited = |at: &RanAt| at.shard != shard && !is_safe(self.cx, *at);
+        let is_awaited = |at: &RanAt| at.shard != shard && !may_step_follow(self.cx, *at);
         let Some(at) = self.driver.unmirrored.iter().copied().find(is_awaited) else {
             return Continue(());
         };

@@ -9,7 +9,7 @@ use tidemark_dpr::RanAt;
 use tidemark_proto::{Link, StepResults, WorkerToWorker};
 
 use crate::context::Context;
-use crate::mirrors::is_safe;
+use crate::mirrors::may_step_follow;
 
 /// Where a batch's last step ran, on each shard that has a mirror.
 pub(super) type LastSteps = SmallVec<[RanAt; 8]>;
@@ -31,7 +31,9 @@ impl Withheld {
         for (link, steps, results) in std::mem::take(&mut self.0) {
             // Nothing can follow from a world-line that has ended.
             let is_over = Some(results.worldline) != worldline;
-            if !waiting.contains(&link) && (is_over || steps.iter().all(|&at| is_safe(cx, at))) {
+            if !waiting.contains(&link)
+                && (is_over || steps.iter().all(|&at| may_step_follow(cx, at)))
+            {
                 cx.links.send(link, &WorkerToWorker::StepResults(results));
             } else if cx.links.is_open(link) {
                 waiting.insert(link);

@@ -7,22 +7,22 @@
 //! | Part | What it does |
 //! | --- | --- |
 //! | [`stream`] | One shard's stream: the parts that replies name |
-//! | [`askers`] | Tells clients which of those are mirrored |
+//! | [`holds`] | Keeps sessions' replies until those are mirrored |
 //! | [`feeder`] | Begins streams, feeds them, and takes their acknowledgements |
 //! | [`search`] | Chooses this worker's mirror, and notices when it fails |
 //! | [`host`] | Receives other workers' streams, and stops them |
 //! | [`received`] | What is kept of one stream |
 //! | [`offers`] | Takes a stopped stream to the disks, and then to the leader |
 
-mod askers;
 mod feeder;
+mod holds;
 mod host;
 mod offers;
 mod received;
 mod search;
 mod stream;
 
-pub(crate) use self::askers::{Askers, handle_await, handle_returned};
 pub(crate) use self::feeder::Feeder;
+pub(crate) use self::holds::{Holds, judge, release};
 pub(crate) use self::host::MirrorHost;
-pub(crate) use self::stream::{ShardStream, is_safe};
+pub(crate) use self::stream::{ShardStream, may_step_follow};

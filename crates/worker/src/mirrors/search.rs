@@ -4,6 +4,7 @@
 //! own in turn, those of other zones first, and stays with the first that answers. From one in its own
 //! zone it goes on looking.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Time};
@@ -27,7 +28,8 @@ pub(super) struct Peer {
     pub worker: WorkerId,
     pub member: Member,
     pub link: Link,
-    unanswered: usize,
+    /// When each frame that it has yet to answer was made.
+    unanswered: VecDeque<Time>,
     waited: Duration,
     timeout: Duration,
 }
@@ -35,25 +37,31 @@ pub(super) struct Peer {
 impl Peer {
     /// Pieces count as requests, so those that wait for an answer leave together.
     #[inline]
-    pub fn send(&mut self, records: &[u8], links: &mut Links) {
+    pub fn send(&mut self, now: Time, records: &[u8], links: &mut Links) {
         Pieces(records).encode(links.request(self.link));
-        self.unanswered += 1;
+        self.unanswered.push_back(now);
+    }
+
+    #[inline]
+    pub fn owes_since(&self) -> Option<Time> {
+        self.unanswered.front().copied()
     }
 
     #[inline]
     pub fn note_answer(&mut self, links: &mut Links) {
         links.note_replies(self.link, 1);
-        (self.unanswered, self.waited) = (self.unanswered.saturating_sub(1), Duration::ZERO);
+        self.unanswered.pop_front();
+        self.waited = Duration::ZERO;
     }
 
     /// Whether to give it up, now that `gap` more has passed.
     pub fn has_failed(&mut self, cx: &mut Context, now: Time, gap: Duration) -> bool {
-        if self.unanswered > 0 {
+        if !self.unanswered.is_empty() {
             self.waited += gap;
             cx.tend_by(now + CHORES_EVERY);
         }
         self.waited > self.timeout
-            || (self.unanswered > 0 && cx.links.out(self.link).len() > MAX_UNSENT_BYTES)
+            || (!self.unanswered.is_empty() && cx.links.out(self.link).len() > MAX_UNSENT_BYTES)
             || cx.view.as_ref().and_then(|it| it.layout.member(self.worker)) != Some(self.member)
     }
 }
@@ -114,8 +122,8 @@ impl Search {
         cx.links.make_urgent(link);
         cx.links.send(link, &WorkerToWorker::JobsFor(view.cluster, member.incarnation));
         let (waited, timeout) = (Duration::ZERO, GREETING_TIMEOUT * (1 << self.rounds));
-        let peer = Peer { worker, member, link, unanswered: 0, waited, timeout };
-        self.greeted.insert(peer).send(&[], &mut cx.links);
+        let peer = Peer { worker, member, link, unanswered: VecDeque::new(), waited, timeout };
+        self.greeted.insert(peer).send(now, &[], &mut cx.links);
         cx.tend_by(now + CHORES_EVERY);
     }
 

@@ -2,9 +2,9 @@
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{MirrorStream, NodeId, Part, Position, RanAt, Seq, ShardId, Source, Version};
-use tidemark_proto::{Link, Links, Mirrored, Mirroring, Outcome, Parts};
+use tidemark_proto::{Links, Mirrored, Mirroring, Outcome, Parts};
 
-use super::askers::{Askers, Owed};
+use super::holds::Owed;
 use crate::context::Context;
 use crate::shard::Shard;
 use crate::tail::put_work;
@@ -41,7 +41,7 @@ impl ShardStream {
 
     /// Call it whenever more may be mirrored.
     #[inline]
-    pub fn tell_askers(&mut self, shard: ShardId, links: &mut Links) {
+    pub fn tell_owed(&mut self, shard: ShardId, links: &mut Links) {
         let (worldline, through) = (self.source.stream().worldline, self.mirrored());
         self.owed.tell(Mirrored { worldline, shard, through }, links);
     }
@@ -72,21 +72,12 @@ impl Shard {
 
     /// Ends a `Streamed` reply. Only a read that asks for the last change names a sealed version.
     #[inline]
-    pub fn append_parts(
-        &mut self,
-        version: Version,
-        to: Link,
-        askers: &mut Askers,
-        out: &mut Vec<u8>,
-    ) {
-        let (newest, stream) = self.newest_seq().zip(self.stream.as_mut()).expect("it is streamed");
+    pub fn append_parts(&self, version: Version, out: &mut Vec<u8>) -> RanAt {
+        let (newest, stream) = self.newest_seq().zip(self.stream.as_ref()).expect("it is streamed");
         let ran = if version == newest.version { newest.part } else { Part::WHOLE };
-        let (seq, mirrored) = (Seq { version, part: ran }, stream.mirrored());
-        if seq > mirrored {
-            askers.note_reply(to, self.id, stream, seq);
-        }
-        let mirrored = Some(mirrored).filter(|it| it.version == version);
+        let mirrored = Some(stream.mirrored()).filter(|it| it.version == version);
         Parts { ran, mirrored: mirrored.map_or(Part::ANY, |it| it.part) }.append_to(out);
+        RanAt { shard: self.id, version, part: ran }
     }
 
     /// Whether a repeat of a write that ran in `version` must wait. A receipt does not say in which
@@ -135,9 +126,14 @@ impl Shard {
 }
 
 /// Whether work on other shards may follow an operation that ran here, in the present world-line.
-pub(crate) fn is_safe(cx: &Context, at: RanAt) -> bool {
+#[inline]
+pub(super) fn is_safe(cx: &Context, at: RanAt) -> bool {
     let stream = cx.shards.get(at.shard).and_then(|shard| shard.stream.as_ref());
     stream.is_some_and(|it| at.seq() <= it.mirrored())
         || cx.view.as_ref().is_some_and(|view| at.is_in(&view.frontier.cut))
-        || planted("chains: a step does not wait for the mirror")
+}
+
+/// The same, for a chain's next step.
+pub(crate) fn may_step_follow(cx: &Context, at: RanAt) -> bool {
+    is_safe(cx, at) || planted("chains: a step does not wait for the mirror")
 }

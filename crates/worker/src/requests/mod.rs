@@ -160,11 +160,15 @@ impl Requests {
         // A library has brought this token to the worker, where its application has no subscribers.
         let is_routed = request.token.is_some() && cx.links.is_looped(*link);
         let publisher = (!is_routed).then(|| pending.client.process());
-        let (tuning, out) = (&cx.config.tuning, cx.links.out(*link));
+        let is_held = !(request.is_plain || request.asks_last_change)
+            && cx.shards.get(request.shard).is_some_and(|shard| shard.stream.is_some())
+            && self.in_order != Some(*link);
+        let out = if is_held { &mut cx.holds.frames } else { cx.links.out(*link) };
+        let (tuning, mut named) = (&cx.config.tuning, None);
         let is_welcome = may_answer
             && (request.worldline == view.frontier.worldline
                 || planted("accept another world-line"))
-            && out.len() < MAX_UNSENT_BYTES
+            && (is_held || out.len() < MAX_UNSENT_BYTES)
             && (!request.asks_last_change || self.durable_reads.has_room());
         let (max_age, max_bytes) = (view.settings.max_loss, tuning.max_uncommitted_bytes);
         let mut refusal = Outcome::Busy;
@@ -234,7 +238,7 @@ impl Requests {
                     *version = if is_spared { Version(0) } else { shard.last_change(run) };
                 }
                 if let Outcome::Streamed(version) = outcome {
-                    shard.append_parts(version, *link, &mut cx.askers, out);
+                    named = Some((request.worldline, shard.append_parts(version, out)));
                 }
                 let has_run = matches!(outcome, Outcome::Ran(_) | Outcome::Streamed(_));
                 shard.load_meter.add(
@@ -259,6 +263,8 @@ impl Requests {
             frame.reply(out, |_| Outcome::Held);
             self.durable_reads.hold(cx.uplink.request_renewal(), *link, frame, reply);
             cx.tend_by(now.time);
+        } else if is_held {
+            cx.holds.add(&mut cx.links, *link, unsent_bytes, named);
         }
         if reply_bytes > LARGE_REPLY_BYTES {
             *self.large_replies.entry(cx.links.connection_of(*link)).or_default() += reply_bytes;

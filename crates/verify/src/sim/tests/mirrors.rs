@@ -217,8 +217,13 @@ fn mirrors_are_in_other_zones_so_a_whole_zone_costs_a_session_its_last_request_a
 
 /// A machine answers what its mirror never hears of.
 fn outrun(seed: u64, has_chains: bool) -> World {
+    outrun_with(seed, |shape| shape.extras.has_chains = has_chains)
+}
+
+fn outrun_with(seed: u64, adjust: impl FnOnce(&mut Shape)) -> World {
     let mut world = busy_cluster_with(seed, true, |shape| {
-        (shape.extras.has_chains, shape.min_checkpoint) = (has_chains, Duration::from_secs(1));
+        shape.min_checkpoint = Duration::from_secs(1);
+        adjust(shape);
     });
     let Env { network, now, dice, .. } = &mut world.env;
     network.muffle(VICTIM, FIRST_WORKER_PORT..FIRST_WORKER_PORT + 1, *now, dice);
@@ -235,6 +240,10 @@ fn lose(mut world: World) -> Result<Summary, String> {
 
 fn outrun_and_lose(seed: u64) -> Result<Summary, String> {
     lose(outrun(seed, false))
+}
+
+fn outrun_at_cluster_ports_and_lose(seed: u64) -> Result<Summary, String> {
+    lose(outrun_with(seed, |shape| shape.has_cluster_clients = true))
 }
 
 fn outrun_with_chains_and_lose(seed: u64) -> Result<Summary, String> {
@@ -265,6 +274,7 @@ fn outrun_and_stand_still(seed: u64) -> Result<Summary, String> {
 fn every_promise_holds_when_a_mirror_is_outrun() {
     for story in [
         outrun_and_lose,
+        outrun_at_cluster_ports_and_lose,
         outrun_with_chains_and_lose,
         outrun_when_full_and_lose,
         outrun_and_stand_still,
@@ -303,7 +313,10 @@ mod planted {
         a_chain_that_does_not_wait_is_caught: "chains: a step does not wait for the mirror", outrun_with_chains_and_lose;
         a_refused_chain_whose_text_is_read_as_parts_is_caught: "chains: a refusal claims to have parts", outrun_when_full_and_lose;
         an_acknowledgement_of_what_was_only_sent_is_caught: "pass on what was only sent", outrun_and_lose;
-        a_mirror_that_tells_of_more_than_it_has_is_caught: "a mirror tells of a whole version", outrun_and_lose;
+        a_reply_marked_when_its_time_is_up_is_caught: "mark a reply when its time is up", outrun_and_lose;
+        replies_marked_by_an_earlier_one_are_caught: "mark every reply by the first", outrun_and_lose;
+        a_reply_marked_by_the_next_world_line_is_caught: "mark a reply by the next world-line", outrun_and_stand_still;
+        a_token_marked_too_soon_is_caught: "mark a token that is not mirrored", outrun_at_cluster_ports_and_lose;
         a_repeat_that_does_not_wait_is_caught: "answer a repeat before it is mirrored", outrun_and_lose;
         a_last_request_without_its_part_is_caught: "the last request keeps no part", outrun_and_lose;
         a_span_that_needs_its_whole_version_is_caught: "a span needs its whole version", outrun_and_lose;
