@@ -93,3 +93,14 @@ pub use view::{
     Restore, RestoreId, Revision, Settings, Step, View, WorkerId, even_share,
 };
 pub use zones::{Zone, Zones};
+
+/// A number from the environment, for trials.
+#[macro_export]
+macro_rules! switch {
+    ($name:literal, $default:expr) => {{
+        static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
+        });
+        *IT
+    }};
+}

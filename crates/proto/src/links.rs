@@ -287,8 +287,11 @@ impl Links {
             }
             let slot = &mut self.slots[link.index()];
             slot.is_dirty = false;
-            let most =
-                if slot.is_urgent { MAX_URGENT_BATCHES_IN_FLIGHT } else { MAX_BATCHES_IN_FLIGHT };
+            let most = if slot.is_urgent {
+                MAX_URGENT_BATCHES_IN_FLIGHT
+            } else {
+                crate::switch!("TM_BATCHES", 4) as usize
+            };
             if slot.owed.len() < most {
                 if slot.unsent > 0 {
                     slot.owed.push_back(std::mem::take(&mut slot.unsent));

@@ -103,6 +103,10 @@ impl Drivers {
         holds.iter().filter_map(release_of).collect()
     }
 
+    pub fn awaits_mirror(&self) -> bool {
+        !self.places.awaiting_mirror.is_empty()
+    }
+
     pub fn handle_mirrored(&mut self, cx: &Context) {
         let safe =
             self.places.awaiting_mirror.extract_if(.., |&mut (at, _)| may_step_follow(cx, at));

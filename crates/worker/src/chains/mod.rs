@@ -84,6 +84,11 @@ impl Chains {
         self.drivers.handle_mirrored(cx);
     }
 
+    #[inline]
+    pub fn awaits_mirror(&self) -> bool {
+        self.drivers.awaits_mirror() || !self.withheld.is_empty()
+    }
+
     pub fn handle_closed(&mut self, cx: &mut Context, now: Time, link: Link) {
         let waiting = self.peers.hang_up(cx, now, link);
         self.drivers.handle_results(cx, now, waiting, &[]);

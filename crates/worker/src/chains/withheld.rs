@@ -19,6 +19,10 @@ pub(super) type LastSteps = SmallVec<[RanAt; 8]>;
 pub(super) struct Withheld(Vec<(Link, LastSteps, StepResults)>);
 
 impl Withheld {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn send(&mut self, cx: &mut Context, link: Link, steps: LastSteps, results: StepResults) {
         self.0.push((link, steps, results));
         self.review(cx);

@@ -26,6 +26,8 @@ pub(crate) struct Holds {
     left_bytes: usize,
     /// Oldest first, which is the order in which the mirror answers for them.
     replies: VecDeque<Held>,
+    /// A session's request has come since the mirror was last fed.
+    pub is_awaited: bool,
     /// The mirror has owed an answer for longer than a reply may wait.
     pub(super) is_mirror_late: bool,
 }
@@ -87,7 +89,7 @@ pub(crate) fn release(cx: &mut Context) {
     while let Some(&Held { link, worldline, at, bytes }) = cx.holds.replies.front() {
         let hold = match judge(cx, worldline, at) {
             Hold::Stays if has_marked && planted("mark every reply by the first") => Hold::Marked,
-            Hold::Stays if !is_full => break,
+            Hold::Stays if !is_full && tidemark_proto::switch!("TM_TELL", 0) == 0 => break,
             hold => hold,
         };
         let frame = &cx.holds.frames[cx.holds.left_bytes..][..bytes as usize];

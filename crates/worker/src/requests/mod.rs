@@ -160,6 +160,7 @@ impl Requests {
         // A library has brought this token to the worker, where its application has no subscribers.
         let is_routed = request.token.is_some() && cx.links.is_looped(*link);
         let publisher = (!is_routed).then(|| pending.client.process());
+        cx.holds.is_awaited |= !request.is_plain;
         let is_held = !(request.is_plain || request.asks_last_change)
             && cx.shards.get(request.shard).is_some_and(|shard| shard.stream.is_some())
             && self.in_order != Some(*link);
