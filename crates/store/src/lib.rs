@@ -55,6 +55,8 @@ pub use limits::{Execution, Limits, MAX_WORK, Refusal, Trial, time_scripts_by};
 pub use loader::Loader;
 pub use messages::Message;
 pub use observers::{KeyId, Takers};
+mod lazy_loader;
+pub use lazy_loader::LazyLoader;
 pub use parallel_loader::ParallelLoader;
 pub use rehearsal::{Rehearsal, StepFailure};
 pub use snapshot::{ExportedKey, SnapshotCursor};

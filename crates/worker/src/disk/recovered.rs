@@ -131,10 +131,36 @@ fn recover(
     position: Position,
     seed: u64,
 ) -> Result<Box<Recovered>, LoadError> {
-    let mut recovered = Recovered::in_one_pass(replica, position, seed)
+    let lazy = std::env::var_os("TIDEMARK_LAZY").and_then(|_| lazily(replica, position, seed));
+    let mut recovered = lazy
+        .or_else(|| Recovered::in_one_pass(replica, position, seed))
         .ok_or(())
         .or_else(|()| Recovered::build(seed, |apply| replica.load(position, apply)))
         .or_else(|error| Recovered::afresh(position, seed).ok_or(error))?;
     recovered.note_files(recovered.footprint, 1.0);
     Ok(recovered)
+}
+
+/// Times what a shard that served while it loaded would wait for, by this thread's own processor time.
+fn lazily(replica: &mut Replica, position: Position, seed: u64) -> Option<Box<Recovered>> {
+    let ms = || {
+        let stat = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+        stat.split(' ').next().and_then(|it| it.parse::<f64>().ok()).unwrap_or(0.0) / 1e6
+    };
+    let (began, mut bytes) = (ms(), 0);
+    replica.read_files();
+    let surveyed = ms();
+    replica.open_replay(None, position)?.run(&mut |it| Ok(bytes += it.len()));
+    let verified = ms();
+    let (mut loader, mut receipts) = (tidemark_store::LazyLoader::new(seed), Receipts::default());
+    let mut index = |payload: &[u8]| apply(payload, &mut receipts, |it| loader.index(it));
+    let footprint = replica.load(position, &mut index).ok()?;
+    let indexed = ms();
+    (0..tidemark_store::LazyLoader::PARTS).try_for_each(|part| loader.fetch(part))?;
+    let store = loader.finish()?;
+    let (survey, verify, index, build) =
+        (surveyed - began, verified - surveyed, indexed - verified, ms() - indexed);
+    let (data_mb, files_mb) = (store.memory_bytes() >> 20, bytes >> 20);
+    tracing::warn!(data_mb, files_mb, survey, verify, index, build, "lazy load, in ms");
+    Some(Recovered::new(store, receipts, footprint))
 }
