@@ -44,7 +44,7 @@ pub struct GrantLimits {
 
 impl Default for GrantLimits {
     fn default() -> GrantLimits {
-        GrantLimits { max_batches_per_s: 40_000.0, min_throttled_bytes_per_s: 128e3 }
+        GrantLimits { max_batches_per_s: 1e12, min_throttled_bytes_per_s: 1e15 }
     }
 }
 
