@@ -27,7 +27,7 @@ use tidemark_log::{Recipient, SnapshotPhase};
 
 use super::pace::{BLOCKED_RETRY, Pace};
 use super::refill_pace::RefillPace;
-use super::snapshot::{Conditions, Snapshot, URGENT_BYTES_PER_S};
+use super::snapshot::{Conditions, Snapshot, URGENT_BYTES_PER_S, are_refills_spare};
 use super::space::{Space, nodes_of, snapshot_bytes};
 use crate::Tuning;
 use crate::context::{Context, Timer};
@@ -196,6 +196,10 @@ impl Compactor {
 
     fn share_of_refill_pace(&mut self, cx: &Context, now: Time) -> u64 {
         let refills @ 1.. = self.refilling().count() as u64 else { return 0 };
+        // One that commits wait for may be queued behind these.
+        if shards_with_data(cx).any(|it| it.writer.needs_refill() && !are_refills_spare(it)) {
+            return URGENT_BYTES_PER_S;
+        }
         let oldest = cx.shards.iter().filter_map(|it| it.versions.oldest_uncommitted()).min();
         let waited = now - oldest.unwrap_or(now);
         self.refill_pace.review(now, waited, cx.config.tuning.checkpoint) / refills

@@ -63,6 +63,11 @@ pub(super) struct Conditions {
     pub spare_refill_bytes_per_s: u64,
 }
 
+/// Whether the shard serves and commits without the copies that it lacks.
+pub(super) fn are_refills_spare(shard: &Shard) -> bool {
+    shard.is_in_service() && shard.writer.can_spare_refills(DISK_STALLED_AFTER)
+}
+
 impl Snapshot {
     pub fn new(shard: &Shard, to: Recipient, is_refill: bool, pace: Pace, now: Time) -> Snapshot {
         Snapshot {
@@ -104,8 +109,7 @@ impl Snapshot {
             return cx.timers.set_by(Timer::Tend, now);
         }
         if self.is_refill {
-            let is_spare =
-                shard.is_in_service() && shard.writer.can_spare_refills(DISK_STALLED_AFTER);
+            let is_spare = are_refills_spare(shard);
             self.pace.bytes_per_s =
                 if is_spare { conditions.spare_refill_bytes_per_s } else { URGENT_BYTES_PER_S };
         }

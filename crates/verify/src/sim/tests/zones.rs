@@ -275,26 +275,32 @@ fn a_lost_nodes_copies_are_made_again_in_its_own_zone() {
     });
 }
 
-/// Node 3 is drained, so its shards gain a second copy in its zone. The other two zones' copies lag.
+/// Node 3 is drained, so its shards gain a second copy in its zone. `None` if they move at once, as
+/// those of under 1 KiB do, which take no time to read.
+fn moving_inside_a_zone(seed: u64) -> Option<World> {
+    let mut world = in_zones(2 * seed, 6, THREE_ZONES);
+    play(&mut world, 2000);
+    // The follower's first read takes long, so the copy on node 0 stays a fourth.
+    world.env.machines[0].read_time_per_kib = Duration::from_secs(10);
+    world.env.draining = Some(NodeId(3));
+    let twinned = |world: &World| {
+        let has_twins = |it: &&ShardStatus| {
+            let holders = it.state.as_ref().map_or(&[][..], |state| &state.holders);
+            it.placement.owner == NodeId(3) && holders.len() == 4 && holders.contains(&NodeId(0))
+        };
+        status(world).shards.iter().find(has_twins).is_some()
+    };
+    within(&mut world, 5000, "a shard has two copies in one zone", twinned).ok().map(|()| world)
+}
+
+/// The other two zones' copies lag.
 #[test]
 fn a_zone_that_is_lost_while_a_shard_moves_inside_it_takes_no_commit_with_it() {
-    guards_against("commit in one zone", |seed| {
-        let world = &mut in_zones(2 * seed, 6, THREE_ZONES);
-        // A read of under 1 KiB takes no time, so the shards must first outgrow that.
-        play(world, 4000);
-        // The follower's first read takes long, so the copy on node 0 stays a fourth.
-        world.env.machines[0].read_time_per_kib = Duration::from_secs(10);
-        world.env.draining = Some(NodeId(3));
-        let twinned = |world: &World| {
-            let has_twins = |it: &&ShardStatus| {
-                let holders = it.state.as_ref().map_or(&[][..], |state| &state.holders);
-                it.placement.owner == NodeId(3)
-                    && holders.len() == 4
-                    && holders.contains(&NodeId(0))
-            };
-            status(world).shards.iter().find(has_twins).is_some()
-        };
-        within(world, 5000, "a shard has two copies in one zone", twinned)?;
+    let sets_the_scene =
+        |&seed: &u64| probe::observe(None, || moving_inside_a_zone(seed)).0.is_some();
+    let seeds: Vec<_> = (0..12).filter(sets_the_scene).take(3).collect();
+    guards_against("commit in one zone", |nth| {
+        let world = &mut moving_inside_a_zone(seeds[nth as usize]).expect("the scene is set");
         for host in [1, 2, 4, 5] {
             world.env.network.firewalls.push((3, host, FIRST_WORKER_PORT));
         }
