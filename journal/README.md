@@ -349,6 +349,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 882 | [A rename is one effect](882-a-rename-is-one-effect.md) |
 | 883 | [Every command beside Valkey](883-every-command-beside-valkey.md) |
 | 884 | [The Python and TypeScript libraries beside stock ones](884-the-libraries-beside-stock-ones.md) |
+| 890 | [The failover changes, read by someone else](890-the-failover-read-by-someone-else.md) |
+| 891 | [The request path's changes, read by someone else](891-the-request-path-read-by-someone-else.md) |
 
 ## Bugs
 
@@ -1098,6 +1100,10 @@ out of service, and E breaks another promise. Those that are still open are also
 | B186 | [`CLIENT LIST` makes up each connection's age and state](bug-B186-client-list-makes-up-states.md) |
 | B187 | [The histogram of replies leaves out the wait for the commit](bug-B187-reply-histogram-leaves-out-the-commit.md) |
 | B188 | [The page and `/health` pass over a dead node](bug-B188-health-passes-over-a-dead-node.md) |
+| B380 | [A busy gateway wakes, and runs an abandoned write](bug-B380-a-busy-gateway-runs-an-abandoned-write.md) |
+| B381 | [A paced pipeline runs twice](bug-B381-a-paced-pipeline-runs-twice.md) |
+| A380 | [A write that passed a late etcd is lost unnoticed](bug-A380-a-write-that-passed-a-late-etcd.md) |
+| B382 | [A running coordinator commits what an old disk lacks](bug-B382-a-running-coordinator-commits-what-an-old-disk-lacks.md) |
 | B189 | [The page gives false figures in an outage](bug-B189-the-page-in-an-outage.md) |
 | D235 | [No probe tells a load balancer that a node is cut off](bug-D235-no-probe-for-a-cut-off-node.md) |
 | D340 | [A full link looks like a dead machine under a short lease](bug-D340-full-link-under-a-short-lease.md) |

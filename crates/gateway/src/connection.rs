@@ -299,15 +299,25 @@ impl Connection {
     /// are slowed would only move the flood into memory.
     #[inline]
     fn review_pace(&mut self, turn: &Turn) -> bool {
-        let has_timeout = self.conversation.client.library().times_whole_write;
-        self.flow.wants_to_read_far = has_timeout && turn.share.is_some() && !self.is_starved;
-        if turn.share.is_none() || self.must_be_read() || self.flow.may_read_far() {
+        let (client, is_paced) = (&self.conversation.client, self.is_paced(turn));
+        let is_slowed = is_paced && !self.is_starved;
+        self.flow.wants_to_read_far = is_slowed && client.library().times_whole_write;
+        self.flow.is_slowed_writer = is_paced && client.has_written_without_token();
+        if !is_paced || self.must_be_read() || self.flow.may_read_far() {
             return false;
         }
         self.flow.is_held(turn.share)
             || !(self.is_backlogged()
                 || self.conversation.is_blocked()
                 || self.conversation.has_timed_out(turn))
+    }
+
+    /// Whether it must queue for shares. After `SESSION BEGIN` nothing but reading it out finds a hang-up,
+    /// and go-redis repeats a pipeline whose refusals would wait for a share.
+    #[inline]
+    fn is_paced(&self, turn: &Turn) -> bool {
+        let client = &self.conversation.client;
+        turn.share.is_some() && client.may_resend() && !client.library().is_go_redis
     }
 
     /// Its library would send a pipeline again that it could not write in time, and the pipeline runs

@@ -66,12 +66,12 @@ impl Sightings {
     }
 }
 
-/// In a flood, connections have no end to be read to.
-fn has_room_to_read_out(turn: &Turn) -> bool {
-    turn.holdings.admits_read_ahead() && turn.share.is_none()
-}
-
 impl Connection {
+    /// In a flood, connections have no end to be read to.
+    fn has_room_to_read_out(&self, turn: &Turn) -> bool {
+        turn.holdings.admits_read_ahead() && !self.is_paced(turn)
+    }
+
     pub fn note_hang_up(&mut self) {
         self.sightings.has_hung_up = true;
     }
@@ -93,7 +93,7 @@ impl Connection {
     /// Whether its commands must wait for a poll that brings no more of them.
     #[inline]
     pub(super) fn is_being_read_out(&mut self, turn: &Turn) -> bool {
-        if self.sightings.read_out.is_some()
+        if (self.sightings.read_out.is_some() || turn.now.time < self.sightings.awaited_until)
             && self.sightings.read_out_after == turn.gaps.noticed_in
         {
             self.review_delay(turn);
@@ -111,7 +111,7 @@ impl Connection {
             if std::mem::take(&mut self.sightings.has_new_input) {
                 self.sightings.last_input_in = poll;
             }
-            self.sightings.read_out = has_room_to_read_out(turn).then(ReadOut::default);
+            self.sightings.read_out = self.has_room_to_read_out(turn).then(ReadOut::default);
             match self.presence() {
                 Presence::There if read_through <= self.sightings.last_input_in.max(noticed_in) => {
                     return true;
@@ -133,8 +133,9 @@ impl Connection {
     /// Has writes wait on while a backlog is still arriving, as one does when TCP resumes.
     #[cold]
     fn review_delay(&mut self, turn: &Turn) {
+        let has_room = self.has_room_to_read_out(turn);
         let (now, Sightings { read_out, awaited_until, .. }) = (turn.now.time, &mut self.sightings);
-        if !has_room_to_read_out(turn) {
+        if !has_room {
             *read_out = None;
             if now < *awaited_until && self.presence() == Presence::Unknown {
                 self.refuse_unread_writes(turn);

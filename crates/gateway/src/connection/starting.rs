@@ -89,8 +89,8 @@ impl Connection {
         };
         let is_stranger = self.conversation.identity().is_stranger();
         let limits = if is_stranger { Limits::STRANGER } else { Limits::TRUSTED };
-        let execute = |args: &[&[u8]]| match self.flow.admits(turn.share, self.input.bytes().len())
-        {
+        let share = turn.share.filter(|_| self.is_paced(turn));
+        let execute = |args: &[&[u8]]| match self.flow.admits(share, self.input.bytes().len()) {
             true => self.conversation.execute(turn, Words::of(args)),
             false => Err(Wait::ForEarlier),
         };

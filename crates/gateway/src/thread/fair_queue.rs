@@ -30,6 +30,9 @@ const MIN_SHARE: Work = Work { commands: 4, bytes: 2 << 10 };
 pub const MAX_SHARE_BYTES: usize = 64 << 10;
 /// So many queued connections at most are read far ahead, only to spare their libraries a timeout.
 const MAX_FAR_READERS: usize = 512;
+/// Any library may time its write. So all slowed writers are read far ahead, unless they are so many that
+/// each one's part of the room would be less than its socket holds.
+const MAX_SLOWED_WRITERS: usize = 128;
 /// A connection that has no more than this at the workers, and to start, need not queue.
 const LIGHT: Work = Work { commands: 16, bytes: 1 << 10 };
 
@@ -71,6 +74,9 @@ pub struct Flow {
     /// Whether it would be one of the [`MAX_FAR_READERS`], and whether it is.
     pub wants_to_read_far: bool,
     reads_far: bool,
+    /// It writes without a token, and whether it is counted as such.
+    pub is_slowed_writer: bool,
+    is_counted_writer: bool,
     /// Since its last turn.
     started: Work,
     /// How much input stood for one command of load, the last time that it started any.
@@ -152,6 +158,7 @@ pub struct FairQueue {
     in_window: usize,
     busy: usize,
     far_readers: usize,
+    slowed_writers: usize,
     now: Time,
     window_number: u64,
     /// When the window last had room.
@@ -217,9 +224,15 @@ impl FairQueue {
         let is_busy = load > 0 || flow.is_queued();
         self.busy = self.busy - usize::from(flow.is_busy) + usize::from(is_busy);
         (flow.is_busy, flow.runs_share) = (is_busy, flow.runs_share && load > 0);
-        if flow.wants_to_read_far || flow.reads_far {
+        let is_writer = flow.is_slowed_writer && is_busy;
+        self.slowed_writers -=
+            usize::from(std::mem::replace(&mut flow.is_counted_writer, is_writer));
+        self.slowed_writers += usize::from(is_writer);
+        let wants_to_read_far =
+            flow.wants_to_read_far || (is_writer && self.slowed_writers <= MAX_SLOWED_WRITERS);
+        if wants_to_read_far || flow.reads_far {
             let others = self.far_readers - usize::from(flow.reads_far);
-            flow.reads_far = flow.wants_to_read_far && others < MAX_FAR_READERS;
+            flow.reads_far = wants_to_read_far && others < MAX_FAR_READERS;
             self.far_readers = others + usize::from(flow.reads_far);
         }
         started.commands

@@ -172,11 +172,11 @@ fn after_a_pause_no_write_runs_until_the_driver_has_been_to_every_socket() {
     assert_eq!(rig.requests(), [["incr"]]);
 }
 
-#[test]
-fn a_library_with_a_timeout_can_write_its_whole_pipeline_during_a_flood() {
-    let (mut flood, _) = flood(1000, Port::Fast);
+/// How much of 10 MB is unwritten after four seconds.
+fn unwritten_beside(flooders: usize, greeting: &str) -> usize {
+    let (mut flood, _) = flood(flooders, Port::Fast);
     let id = flood.rig.connect_stock(Port::Fast);
-    flood.rig.say(id, "CLIENT SETINFO LIB-NAME redis-py");
+    flood.rig.say(id, greeting);
     let (set, mut unwritten) = (format!("SET {{b}} {}\n", "x".repeat(10_000)), 1000);
     for _ in 0..4000 / STEP_MS {
         while unwritten > 0 && flood.rig.gateway.wants_input(id) {
@@ -185,7 +185,17 @@ fn a_library_with_a_timeout_can_write_its_whole_pipeline_during_a_flood() {
         }
         flood.step();
     }
-    assert_eq!(unwritten, 0);
+    unwritten
+}
+
+#[test]
+fn a_library_with_a_timeout_can_write_its_whole_pipeline_during_a_flood() {
+    assert_eq!(unwritten_beside(1000, "CLIENT SETINFO LIB-NAME redis-py"), 0);
+}
+
+#[test]
+fn so_can_any_library_while_the_writers_that_queue_are_few() {
+    assert_eq!(unwritten_beside(100, "PING"), 0);
 }
 
 #[test]

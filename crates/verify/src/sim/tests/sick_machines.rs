@@ -369,8 +369,10 @@ fn shards_that_take_long_to_preload_leave_a_slow_machine_with_no_rollback() {
         play(world, 5000);
         world.env.machines.iter_mut().for_each(|it| it.read_time_per_kib = Duration::from_secs(6));
         delay(world, SICK, 140);
+        let began = world.env.now;
         within(world, 10_000, "it is named", |world| is_named(world, SICK))?;
         within(world, 4800, "it is out", |world| is_out(world, SICK))?;
+        ensure(world.env.now - began <= Duration::from_secs(10), "it left late")?;
         ensure(status(world).worldline == WorldLine(1), "it cost a rollback")
     });
 }
