@@ -22,6 +22,8 @@ A quick claim gives up nothing: it needs most witnesses to have run since they a
 
 **Leases** waited for a swap for a sixth of a lease, counted from the swap's start. They now wait a sixteenth, from their arrival.
 
+**A bug that seed 1010882 found.** A leader that stepped down while a late request was out sent the store a second one, since it had judged before stepping down that it might ask. That seed is among CI's.
+
 **Measured** in [850](850-a-leader-within-the-lease.md). In the simulator, with the store stalled for two seconds, the leader's zone is failed over within 300 ms, and not if the standby waits for the store.
 
 **Tests changed.** Four stories passed, but their planted bugs no longer showed, since the cluster now gets out of those scenes sooner. Each keeps its demands, in a scene that still needs the mechanism.

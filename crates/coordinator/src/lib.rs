@@ -289,13 +289,14 @@ impl Coordinator {
         if self.store_deadline().is_some_and(|deadline| now.time >= deadline) {
             self.go_on_without_store(now);
         }
-        let may_ask = !self.must_await_store() && self.refusal.is_none();
-        if may_ask && self.exit_at.is_none() {
+        if self.may_ask_store() && self.exit_at.is_none() {
             self.lead_if_accepted(now);
             self.send_claim_notice(now.time);
         }
         self.review_abdication(now.time);
         self.review_held_back(now.time);
+        // A leader that has just stepped down has left the store in memory, and its request may still be out.
+        let may_ask = self.may_ask_store();
         let request = match &mut self.role {
             _ if self.exit_at.is_some() => None,
             Role::Standby(standby) if may_ask => {

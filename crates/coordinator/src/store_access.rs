@@ -205,6 +205,10 @@ impl Coordinator {
         self.role = Role::Standby(Box::new(standby));
     }
 
+    pub(super) fn may_ask_store(&self) -> bool {
+        !self.must_await_store() && self.refusal.is_none()
+    }
+
     pub(super) fn must_await_store(&self) -> bool {
         self.is_store_busy && !self.fallback.is_active()
     }
