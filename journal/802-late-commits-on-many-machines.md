@@ -50,3 +50,7 @@ Another run at 9M/s had 11 verdicts, a rollback for a machine that went silent w
 1. **Copies report to the leader themselves.** A late machine is late on each crossing: its block goes out, the acknowledgement comes in, and its report goes out. If the block carried the report, only the first would count. It needs a model, since the leader would then judge which streams count.
 2. **Offer the next cut while the last is with the witnesses,** and choose witnesses by their promptness. That should save 40 to 80 ms here.
 3. **Empty the machines that are most often last,** and not only those whose heartbeats lapse.
+
+## A second run
+
+**Questions.** A paced batch now has one write of replies, the gap may be 64 ms, the throttle goes by the standing delay, clients follow their entry's rounds, and a cut-off zone stops answering. None of that has met many machines. Do commits come sooner, and does a lost zone cost fewer sessions?

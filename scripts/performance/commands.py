@@ -126,7 +126,7 @@ def tidemark() -> Iterator[Server]:
             while len(sizes) < 3 or sizes[-1] != sizes[-2]:
                 time.sleep(0.15)
                 sizes.append(cluster.status()["shards"][0]["disk_bytes"])
-            return sizes[-1]
+            return int(sizes[-1])
 
         yield Server(rig.PORT + 6, cluster.workers()[0]["pid"], logged_bytes)
 

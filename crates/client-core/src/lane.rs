@@ -118,6 +118,10 @@ impl Lane {
         !self.waiting.is_empty() || !self.returned.is_empty()
     }
 
+    pub fn oldest(&self) -> Option<Key> {
+        self.returned.first_key_value().map(|(_, &key)| key).or(self.waiting.first())
+    }
+
     /// Takes the next request that the lane would admit.
     #[inline]
     pub fn pop_ready(&mut self, nodes: &mut Nodes) -> Option<Key> {

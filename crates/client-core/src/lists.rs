@@ -18,6 +18,10 @@ impl List {
     pub fn is_empty(&self) -> bool {
         self.first.is_none()
     }
+
+    pub fn first(&self) -> Option<Key> {
+        self.first
+    }
 }
 
 #[derive(Clone, Copy, Default)]

@@ -35,6 +35,8 @@ pub struct Allowance {
     link: Option<Link>,
     /// The turn in which the last batch was sent, and when.
     batch: (u64, Time),
+    /// The last turn in which a request skipped the gap.
+    skips_in: Option<u64>,
     /// When the bytes that have been sent are paid for.
     paid_at: Time,
     /// How many requests are unanswered, and about what they have cost.
@@ -53,10 +55,15 @@ impl Allowance {
         self.in_flight.1 < self.grant.gap + IN_FLIGHT_FOR
     }
 
-    fn may_skip_gap(&self, now: Time, deadline: Time) -> bool {
+    fn is_near(&self, now: Time, deadline: Time) -> bool {
         deadline - now < self.grant.gap * GAPS_BEFORE_DEADLINE
-            && self.paid_at <= now
+    }
+
+    fn may_skip_gap(&self, now: Time) -> bool {
+        self.paid_at <= now
             && self.has_room()
+            // Bytes that it took would be missing for those that wait.
+            && (self.grant.bytes_per_s.is_none() || self.held.is_empty())
     }
 
     pub fn note_replies(&mut self, link: Link, count: usize) {
@@ -70,7 +77,7 @@ impl Allowance {
     pub fn spend(&mut self, now: Time, turn: u64, link: Link, bytes: usize) {
         if turn != self.batch.0 {
             // One that has skipped the gap does not put off those that are waiting for it.
-            let is_early = now < self.batch.1 + self.grant.gap;
+            let is_early = now < self.batch.1 + self.grant.gap || !self.held.is_empty();
             self.batch = (turn, if is_early { self.batch.1 } else { now });
         }
         if let Some(rate) = self.grant.bytes_per_s.filter(|_| self.link == Some(link)) {
@@ -97,32 +104,38 @@ impl Pacing {
     }
 
     /// Whether the shard's worker allows another request now. If not, the lane is pumped once it does.
+    /// `deadline` gives that of the request which is next.
     #[inline(always)]
-    pub fn allows(&mut self, now: Time, peers: &mut Peers, lane: &Lane, shard: ShardId) -> bool {
-        let Some(Route { peer, .. }) = lane.route else { return true };
-        peers.allowance(peer).is_none_or(|it| it.is_none())
-            || self.is_within(now, peers, peer, shard)
-    }
-
-    /// As [`allows`](Self::allows), for a request that is not in its lane.
-    #[inline(always)]
-    pub fn allows_by(
+    pub fn allows(
         &mut self,
         now: Time,
-        deadline: Option<Time>,
         peers: &mut Peers,
-        lane: &Lane,
-        shard: ShardId,
+        (shard, lane): (ShardId, &Lane),
+        deadline: impl FnOnce() -> Option<Time>,
     ) -> bool {
-        let left = lane.route.and_then(|route| peers.allowance(route.peer)?.as_ref());
-        left.zip(deadline).is_some_and(|(left, due)| left.may_skip_gap(now, due))
-            || self.allows(now, peers, lane, shard)
+        let Some(Route { peer, .. }) = lane.route else { return true };
+        peers.allowance(peer).is_none_or(|it| it.is_none())
+            || self.is_within(now, peers, peer, shard, deadline())
     }
 
     #[inline(never)]
-    fn is_within(&mut self, now: Time, peers: &mut Peers, peer: PeerId, shard: ShardId) -> bool {
+    fn is_within(
+        &mut self,
+        now: Time,
+        peers: &mut Peers,
+        peer: PeerId,
+        shard: ShardId,
+        deadline: Option<Time>,
+    ) -> bool {
         let link = peers.open_link(peer);
         let Some(Some(left)) = peers.allowance(peer) else { return true };
+        // The packet leaves anyway, so the rest of this turn's requests go in it.
+        if (left.skips_in == Some(self.turn) || deadline.is_some_and(|due| left.is_near(now, due)))
+            && left.may_skip_gap(now)
+        {
+            left.skips_in = Some(self.turn);
+            return true;
+        }
         if left.held.is_empty() {
             let is_open = left.opens_at(self.turn) <= now && left.has_room();
             if is_open || left.link != link || planted("ignore a grant") {
@@ -190,9 +203,12 @@ mod tests {
         let grant = Grant { gap: Duration::from_millis(60), ..Grant::default() };
         let mut left = Allowance { grant, link: Some(link), ..Allowance::default() };
         left.spend(at(1000), 1, link, 100);
-        assert!(!left.may_skip_gap(at(1010), at(4000)));
-        assert!(left.may_skip_gap(at(1010), at(1500)));
+        assert!(!left.is_near(at(1010), at(4000)));
+        assert!(left.is_near(at(1010), at(1500)) && left.may_skip_gap(at(1010)));
         left.spend(at(1010), 2, link, 100);
         assert_eq!(left.opens_at(3), at(1060));
+        left.held.push(ShardId(0));
+        left.spend(at(1060), 3, link, 100);
+        assert_eq!(left.opens_at(4), at(1060), "the lane that waits is not yet pumped");
     }
 }

@@ -97,7 +97,7 @@ impl<T> Core<T> {
         }
         if lane.admits(has_ticket)
             && self.attendance.absence.is_none()
-            && self.pacing.allows_by(now, *deadline, &mut self.peers, lane, run.shard)
+            && self.pacing.allows(now, &mut self.peers, (run.shard, lane), || *deadline)
         {
             return self.send(now, key);
         }
@@ -446,7 +446,9 @@ impl<T> Core<T> {
         while self.attendance.absence.is_none()
             && let lane = &mut self.lanes[shard.index()]
             && lane.has_queue()
-            && self.pacing.allows(now, &mut self.peers, lane, shard)
+            && self
+                .pacing
+                .allows(now, &mut self.peers, (shard, lane), || self.table[lane.oldest()?].deadline)
             && let Some(key) = lane.pop_ready(&mut self.lane_nodes)
         {
             self.advance(now, key);

@@ -302,7 +302,9 @@ impl Connection {
         let (client, is_paced) = (&self.conversation.client, self.is_paced(turn));
         let is_slowed = is_paced && !self.is_starved;
         self.flow.wants_to_read_far = is_slowed && client.library().times_whole_write;
-        self.flow.is_slowed_writer = is_paced && client.has_written_without_token();
+        self.flow.is_slowed_writer = is_slowed
+            && self.flow.is_heavy(self.input.bytes().len())
+            && client.has_written_without_token();
         if !is_paced || self.must_be_read() || self.flow.may_read_far() {
             return false;
         }

@@ -3,7 +3,7 @@
 Promise: P16. After a gap, on every port, a gateway "reads each connection to its end, before it starts or resends a write that has no token".
 
 Trigger: other clients pipeline reads, so that connections queue for shares. The gateway pauses. A client that has sent SESSION BEGIN sends
-SET k dagger and 400 kB more, and hangs up. SET k sword is confirmed at another gateway. The first one wakes.
+SET k dagger and 400 kB more, and hangs up. Half of them send SESSION BEGIN only with that SET. SET k sword is confirmed at another gateway. The first one wakes.
 
 --control leaves out the other clients.
 --late has stock clients on the durable port instead. All but the SET, and the hang-up, arrive 20 to 80 ms after the gap, as when TCP
@@ -43,7 +43,8 @@ def send_the_rest_and_leave(key):
 
 
 keys = [f"equipped:{number}" for number in range(7)]
-clients = {key: Client(DURABLE if IS_LATE else PORT, address(1), timeout=5) for key in keys}
+begins_late = [] if IS_LATE else keys[::2]
+clients = {key: Client(DURABLE if IS_LATE else PORT, address(1), timeout=5, begins=key not in begins_late) for key in keys}
 for key, client in clients.items():
     need(client("SET", key, "fists") == "OK", "the first write failed")
 for _ in range(READERS):
@@ -53,7 +54,7 @@ time.sleep(3)
 os.kill(gateway, signal.SIGSTOP)
 time.sleep(0.1)
 for key, client in clients.items():
-    client.send(["SET", key, "dagger"])
+    client.send(*[["SESSION", "BEGIN"]] * (key in begins_late), ["SET", key, "dagger"])
     if not IS_LATE:
         send_the_rest_and_leave(key)
 need(all(call(0, "SET", key, "sword") == "OK" for key in keys), "the later writes failed")

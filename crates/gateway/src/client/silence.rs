@@ -34,6 +34,8 @@ pub(super) struct Silence {
     is_owed: bool,
     /// The last moment of the latest silence that was too long.
     too_long_until: Option<Time>,
+    /// The same, if a hang-up could not be looked for.
+    unread_until: Option<Time>,
     /// The current pipeline has started a write without a token.
     has_written: bool,
     /// The piece before this one had, and belongs to the pipeline if this one proves long.
@@ -80,6 +82,13 @@ impl Client {
         if absence > max_silence(turn) {
             self.silence.too_long_until = Some(until + turn.config.op_timeout);
         }
+    }
+
+    /// It cannot be read to its end, so it may have hung up behind what is read `until` then. That holds
+    /// even if it never sends a command again.
+    pub fn note_unread(&mut self, turn: &Turn, until: Time) {
+        self.note_absence(turn, Duration::MAX, until);
+        self.silence.unread_until = self.silence.too_long_until;
     }
 
     /// Accounts for the time since [`pause`](Self::pause). Call it before any reply is written.
@@ -168,8 +177,10 @@ impl Client {
     /// another connection. go-redis gives up on a whole pipeline, however late a command of it was read.
     #[inline]
     pub fn may_have_given_up(&self, due: Time) -> bool {
-        let Silence { since, too_long_until, .. } = self.silence;
+        let Silence { since, too_long_until, unread_until, .. } = self.silence;
         let covers = |until| due <= until || (self.library.is_go_redis && since < until);
-        self.silence.is_forsaken || (self.may_resend() && too_long_until.is_some_and(covers))
+        self.silence.is_forsaken
+            || unread_until.is_some_and(covers)
+            || (self.may_resend() && too_long_until.is_some_and(covers))
     }
 }

@@ -137,9 +137,13 @@ impl Connection {
         let (now, Sightings { read_out, awaited_until, .. }) = (turn.now.time, &mut self.sightings);
         if !has_room {
             *read_out = None;
-            if now < *awaited_until && self.presence() == Presence::Unknown {
+            let has_backlog = self.input.bytes().len() >= BACKLOG_BYTES;
+            if now < *awaited_until && (has_backlog || self.presence() == Presence::Unknown) {
                 self.refuse_unread_writes(turn);
             }
+        } else if read_out.is_none() {
+            // There was no room when the wait began.
+            *read_out = Some(ReadOut::default());
         } else if let Some(ReadOut { delays, bytes }) = read_out.take_if(|_| *awaited_until <= now)
             && bytes >= BACKLOG_BYTES
             && delays + 1 < MAX_DELAYS
@@ -153,6 +157,6 @@ impl Connection {
     /// So the first of them does not wait for a share.
     pub(super) fn refuse_unread_writes(&mut self, turn: &Turn) {
         self.flow.admit_one();
-        self.conversation.client.note_absence(turn, Duration::MAX, turn.now.time + RESET_DELAY);
+        self.conversation.client.note_unread(turn, turn.now.time + RESET_DELAY);
     }
 }

@@ -74,7 +74,7 @@ pub struct Flow {
     /// Whether it would be one of the [`MAX_FAR_READERS`], and whether it is.
     pub wants_to_read_far: bool,
     reads_far: bool,
-    /// It writes without a token, and whether it is counted as such.
+    /// It has a long pipeline with writes that have no token, and whether it is counted as such.
     pub is_slowed_writer: bool,
     is_counted_writer: bool,
     /// Since its last turn.
@@ -92,10 +92,14 @@ impl Flow {
     /// Whether its next command may start. `share` is set while connections must queue.
     #[inline]
     pub fn admits(&mut self, share: Option<Work>, input_bytes: usize) -> bool {
-        let is_light = || input_bytes <= LIGHT.bytes && self.load <= LIGHT.commands;
-        let is_admitted = share.is_none() || self.credit_bytes > 0 || is_light();
+        let is_admitted = share.is_none() || self.credit_bytes > 0 || !self.is_heavy(input_bytes);
         self.held_bytes = (!is_admitted).then_some(input_bytes);
         is_admitted
+    }
+
+    #[inline]
+    pub fn is_heavy(&self, input_bytes: usize) -> bool {
+        input_bytes > LIGHT.bytes || self.load > LIGHT.commands
     }
 
     pub fn admit_one(&mut self) {
