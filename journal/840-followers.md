@@ -76,7 +76,7 @@ The simulator compares each load that a follower finishes with a plain one. No d
 
 ## Tests changed
 
-- `a_zone_that_is_lost_while_a_shard_moves_inside_it_takes_no_commit_with_it` grows its shards for 4 s and not 2. Its scene needs a slow first read, which is now half as many bytes.
+- `a_zone_that_is_lost_while_a_shard_moves_inside_it_takes_no_commit_with_it` needs a slow first read, which is now half as many bytes. It first grew its shards for longer, and now takes the first three seeds that set its scene.
 - The planted bug "move with no preload" is now "move with no follower".
 
 ## Left, in order of worth

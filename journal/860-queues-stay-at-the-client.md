@@ -45,7 +45,7 @@ With 100 clients of three nodes at 300,000 a second, packets fell from 92,000 a 
 - **Snapshots** have a fixed pace of 2 MB/s to each copy, in chunks of 512 KiB, which alone fills 20 Mbit/s. Both are an eighth under the throttle.
 
 Seed 1001380 then showed that a session's pipeline pays the gap for each command. At 60 ms, with a timeout of 500, commands timed out with no fault. A request now skips the gap once its deadline is within 16 of them. The limits on bytes still hold for it.
-That first missed the requests that a paused lane sends again, which seed 1014430 showed, and those that skipped could put off the rest for ever.
+That first missed the requests that a paused lane sends again, which seed 1014430 showed, and those that skipped could put off the rest for ever. The test of a timeout behind a grant now uses a limit on bytes.
 
 ## Limits
 

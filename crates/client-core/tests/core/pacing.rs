@@ -66,8 +66,17 @@ fn a_worker_that_is_slow_to_answer_is_sent_no_burst_afterwards() {
 }
 
 #[test]
-fn a_request_that_times_out_behind_a_grant_has_not_run_and_other_workers_do_not_wait() {
+fn a_gap_alone_times_no_request_out() {
     let (mut script, _) = granted(30, 0);
+    sent_in_each_ms(&mut script, |_| 1, 1);
+    script.done();
+    script.start(0, Mode::Native, script.in_ms(10));
+    assert_eq!(script.one_sent().request.shard.0, 0);
+}
+
+#[test]
+fn a_request_that_times_out_behind_a_grant_has_not_run_and_other_workers_do_not_wait() {
+    let (mut script, _) = granted(30, 100);
     sent_in_each_ms(&mut script, |_| 1, 1);
     script.done();
     script.start(0, Mode::Native, script.in_ms(10));
