@@ -54,3 +54,22 @@ Another run at 9M/s had 11 verdicts, a rollback for a machine that went silent w
 ## A second run
 
 **Questions.** A paced batch now has one write of replies, the gap may be 64 ms, the throttle goes by the standing delay, clients follow their entry's rounds, and a cut-off zone stops answering. None of that has met many machines. Do commits come sooner, and does a lost zone cost fewer sessions?
+
+The build was 246e9667, with its profile and no followers, on 196 other machines that took 57 core-hours. **They were quieter:** the median lost 7% of its time and the worst 50%. So the gain is not all ours, and no old build ran beside it.
+
+| Servers, clients | Offered | Served, M/s | Reply p50, p99, ms | Commit p50, p99, ms | Sick verdicts |
+| --- | --- | --- | --- | --- | --- |
+| 128, 64 | 9M | 9.00 | 36, 196 | 210, 352 | 0 |
+| | Flat out | 16.7 | 40, 459 | 266, 864 | 1 |
+| | 34M | 22.0 | 1,425, 4,227 | 297, 492 | 0 |
+| 128, 64, with faults | 6M | 6.00 | 35, 688 | 270, 831 | 3 |
+| 32, 1,024 | 1.92M | 1.92 | 76, 214 | 116, 219 | 0 |
+| 16, 8 | Flat out | 4.21 | 19, 139 | 131, 229 | Not read |
+
+- No answer was wrong, and no rollback was needless. We did not establish whether the four verdicts were false.
+- A power loss and a zone of 42 cost one rollback each, and **175 sessions** an operation. The history checker passed 569,262 operations. That zone did not lead, unlike the first run's.
+- **The closed loop is not the peak.** Offered 34M/s, the servers carried a third more than with 16,000 in flight for each client. So the 50% that a machine keeps of its rate among 16 measures the round trip too.
+- At 9M/s half the shards had reported after 35 ms, all after 98 to 133, and the cut was announced after 173 to 212.
+- **Prompt servers now take more packets, not fewer:** about 7,000 batches a second, and as many writes. Only the slowest took 1,200. A gap follows each server's own delay, so it does not spare the clients, which were 85% busy. Among 1,000 servers they will be the limit. Pacing or two hops should therefore also follow what a client sees.
+
+1,000 machines were not run.
