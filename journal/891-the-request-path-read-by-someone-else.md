@@ -61,4 +61,4 @@ Not read: the throttle's arithmetic, followers (rule 7), the unchanged parts of 
 
 ## What followed
 
-Findings 1 to 3 were staged, and each failed at once. They and finding 4 are fixed, as [B380](bug-B380-a-busy-gateway-runs-an-abandoned-write.md) and [B381](bug-B381-a-paced-pipeline-runs-twice.md). The story of finding 6 has both limits again. Finding 5 stands.
+Findings 1 to 3 were staged, and each failed at once. They and finding 4 are fixed, as [B380](bug-B380-a-busy-gateway-runs-an-abandoned-write.md) and [B381](bug-B381-a-paced-pipeline-runs-twice.md). The story of finding 6 has both limits again. Finding 5 is now stated in the contract and in P38, which weakens that promise.
