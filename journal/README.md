@@ -331,6 +331,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 800 | [Two stalled disks](800-two-stalled-disks.md) |
 | 801 | [Refills that give way to commits](801-refills-that-give-way.md) |
 | 802 | [What makes commits late on many machines](802-late-commits-on-many-machines.md) |
+| 803 | [The main job in turn with 17b4b48b](803-the-main-job-in-turn.md) |
 | 810 | [A gateway that holds under a flood](810-a-flooded-gateway.md) |
 | 811 | [One queue in the gateway](811-one-queue-in-the-gateway.md) |
 | 830 | [Relieving a worker by its turns](830-relieving-a-worker-by-its-turns.md) |
