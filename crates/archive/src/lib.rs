@@ -1,0 +1,19 @@
+//! The archive: a cluster's log, kept outside it in a directory or on S3.
+//!
+//! Nodes upload blocks and snapshots in [`Object`]s. About once a second the leader adds a committed
+//! cut to the [`Index`], in an [`Entry`] that says where its data is. Readers go by the index alone,
+//! so an object that no entry names changes nothing.
+//!
+//! Every call here blocks, so none belongs on an event loop.
+
+mod bucket;
+mod error;
+mod format;
+mod index;
+mod url;
+
+pub use bucket::{Bucket, Listed};
+pub use error::ArchiveError;
+pub use format::{ArchivedCut, Body, Entry, Extent, Flaw, Object, ObjectId, Run, Snapshot};
+pub use index::Index;
+pub use url::Url;
