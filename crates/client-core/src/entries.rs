@@ -1,6 +1,6 @@
 //! The workers through which a client reaches others in two hops.
 //!
-//! A worker with too many clients asks them to, and names a size of group. The workers that serve shards
+//! A worker with too many clients, or a client with too many workers, chooses a size of group. The workers that serve shards
 //! are divided into such groups in the order of their addresses, so all clients make the same ones. For each
 //! group a client draws one member as its *entry*, which [forwards](tidemark_proto::channels) to the rest.
 //!

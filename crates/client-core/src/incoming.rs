@@ -33,6 +33,7 @@ impl<T> Core<T> {
     pub fn handle_received(&mut self, now: Now, link: Link, bytes: &[u8]) {
         self.latest = now.time;
         self.pacing.turn += 1;
+        self.own_hops.end_packet();
         self.suspensions.watch(now, self.max_exposure);
         self.attendance.watch(now);
         if !self.channels.claims(link, bytes, &mut self.links, || None) {
@@ -107,11 +108,13 @@ impl<T> Core<T> {
             allowance.note_replies(link, replies);
         }
         self.peers.answered(peer);
+        self.own_hops.note_replies(replies, bytes.len());
         if self.peers.has_entry(peer) {
             self.meter.count_two_hop_replies(replies);
         }
         if let Some(size) = advice {
-            self.take_advice(now, peer, size);
+            self.peers.note_advice(peer, size);
+            self.choose_way(now, peer);
         }
         Ok(())
     }

@@ -25,6 +25,7 @@ mod listener;
 mod lists;
 mod meter;
 mod mirrors;
+mod own_hops;
 mod pacing;
 mod path_checks;
 mod peers;
@@ -53,6 +54,7 @@ pub use listener::{Heard, Listener};
 use lists::{Groups, Nodes};
 use meter::Meter;
 use mirrors::Mirrors;
+use own_hops::OwnHops;
 use pacing::Pacing;
 use path_checks::PathChecks;
 use peers::Peers;
@@ -67,7 +69,7 @@ use table::{Key, Table, Until};
 use tidemark_dpr::{
     ClientId, NodeId, Now, RanAt, Rollback, Session, SessionId, ShardId, Stamp, Time,
 };
-use tidemark_proto::channels::{Channels, Role};
+use tidemark_proto::channels::{Channels, HopLimits, Role};
 use tidemark_proto::{
     Figures, Links, NameDigest, Point, Release, RestoreId, TrustedToWorker, View,
 };
@@ -88,6 +90,7 @@ pub struct Core<T> {
     subscription: Subscription,
     peers: Peers,
     pacing: Pacing,
+    own_hops: OwnHops,
     probes: Probes,
     path_checks: Option<PathChecks>,
     table: Table<T>,
@@ -135,6 +138,7 @@ impl<T> Core<T> {
             subscription: Subscription::new(seeds),
             peers: Peers::new(client_id),
             pacing: Pacing::default(),
+            own_hops: OwnHops::new(HopLimits::default()),
             probes: Probes::default(),
             path_checks: None,
             table: Table::new(),
@@ -433,6 +437,7 @@ impl<T> Core<T> {
         if self.probes.next_deadline().is_some_and(|due| due <= now) {
             self.probes.call_again(now, &self.peers.hello(), &self.subscription, &mut self.links);
         }
+        self.tick_own_hops(now);
         self.tick_trunks(now);
     }
 }

@@ -3,7 +3,7 @@
 //! A client at a multiplexer may have two, one carried and one of its own. New requests take the
 //! kind that its driver last chose, and replies come back on either. They are given up together.
 //!
-//! A worker that asks for two hops is reached through an [entry](super::entries). If that cannot reach it,
+//! With two hops a worker is reached through an [entry](super::entries). If that cannot reach it,
 //! or no entry works, the client goes directly for a while. Only direct links say that a path is broken.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -59,6 +59,7 @@ struct Peer {
     /// When the first and the last of a run of those failures came.
     failed: (Time, Time),
     abandoned_bytes: usize,
+    has_answered: bool,
     releases: Vec<Release>,
     releases_go_at: Time,
     allowance: Option<Box<Allowance>>,
@@ -67,6 +68,8 @@ struct Peer {
 
 #[derive(Default)]
 struct TwoHops {
+    /// The worker's last word.
+    advised: Option<GroupSize>,
     /// Set while new links are to take them.
     size: Option<GroupSize>,
     /// That of the present link.
@@ -141,6 +144,7 @@ impl Peers {
                 incarnation,
                 failed: Default::default(),
                 abandoned_bytes: 0,
+                has_answered: false,
                 releases: Vec::new(),
                 releases_go_at: Time(0),
                 allowance: None,
@@ -277,17 +281,23 @@ impl Peers {
         entries
     }
 
-    /// Takes a worker's word on how to reach it. Returns whether that has closed its links.
-    pub fn take_advice(
+    pub fn note_advice(&mut self, id: PeerId, size: Option<GroupSize>) {
+        self.peer(id).two_hops.advised = size;
+    }
+
+    /// Follows the worker's advice or the client's `own` choice, whichever has the larger groups.
+    /// Returns whether that has closed its links.
+    pub fn choose_way(
         &mut self,
         now: Time,
         id: PeerId,
-        size: Option<GroupSize>,
+        own: Option<GroupSize>,
         links: &mut Links,
     ) -> bool {
         let member = self.member(id);
         let has_tunnel = self.tunnels.in_use().any(|it| it == member);
         let peer = self.peer(id);
+        let size = peer.two_hops.advised.into_iter().chain(own).max_by_key(|it| it.workers());
         let is_new = size != peer.two_hops.size && now >= peer.two_hops.direct_until && !has_tunnel;
         if is_new {
             peer.two_hops.size = size;
@@ -307,7 +317,7 @@ impl Peers {
         if broken == Broken::Channel || now - *hops.failing_since.get_or_insert(now) >= ENTRY_TRIAL
         {
             reached("hops: a client goes directly for a while");
-            (hops.size, hops.failing_since) = (None, None);
+            (hops.advised, hops.size, hops.failing_since) = (None, None, None);
             hops.direct_until = now + ENTRY_TRIAL * (1 << hops.doublings);
             hops.doublings = (hops.doublings + 1).min(MAX_DIRECT_DOUBLINGS);
         }
@@ -316,7 +326,21 @@ impl Peers {
     pub fn answered(&mut self, id: PeerId) {
         let peer = self.peer(id);
         peer.two_hops.failing_since = None;
-        (peer.failures, peer.abandoned_bytes) = (0, 0);
+        (peer.failures, peer.abandoned_bytes, peer.has_answered) = (0, 0, true);
+    }
+
+    /// How many have answered since the last call.
+    pub fn take_count_of_answered(&mut self) -> usize {
+        self.peers.iter_mut().map(|(_, it)| usize::from(std::mem::take(&mut it.has_answered))).sum()
+    }
+
+    #[inline]
+    pub fn count(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub fn all(&self) -> Vec<PeerId> {
+        self.by_member.values().copied().collect()
     }
 
     /// A request on `link` has been given up. Returns whether the link should be too.

@@ -6,7 +6,7 @@
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ShardId, Time};
 use tidemark_proto::channels::Broken;
-use tidemark_proto::{GroupSize, Link, TrustedToWorker};
+use tidemark_proto::{Link, TrustedToWorker};
 
 use super::Core;
 use super::lane::{Lane, Route};
@@ -91,10 +91,11 @@ impl<T> Core<T> {
 
     /// A gateway's own node costs it no packets, so it stays with that directly.
     #[cold]
-    pub(super) fn take_advice(&mut self, now: Time, peer: PeerId, size: Option<GroupSize>) {
+    pub(super) fn choose_way(&mut self, now: Time, peer: PeerId) {
+        let own = self.own_hops.group_size();
         let home = self.subscription.seeds.first().filter(|_| self.subscription.is_on_a_node);
         let is_at_home = home.is_some_and(|it| it.ip() == self.peers.address(peer).ip());
-        if is_at_home || !self.peers.take_advice(now, peer, size, &mut self.links) {
+        if is_at_home || !self.peers.choose_way(now, peer, own, &mut self.links) {
             return;
         }
         reached("hops: a client changes its way to a worker");

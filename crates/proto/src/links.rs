@@ -114,6 +114,8 @@ pub struct Links {
     channels: ChannelNews,
     /// Whether the driver is to time its next flush, and how long the last that it timed took.
     flush_time: (bool, Option<Duration>),
+    /// Once it is `Some`, the driver times every flush, and this is their sum.
+    writing_time: Option<Duration>,
     /// The address that a [loopback](crate::Loopback) serves, and the links to it that it has yet to take.
     looped: (Option<SocketAddr>, VecDeque<Link>),
 }
@@ -566,12 +568,20 @@ impl Links {
         std::mem::replace(&mut self.flush_time, (true, None)).1
     }
 
+    /// The time spent on flushes since the last call. None is timed before the first.
+    pub fn take_writing_time(&mut self) -> Duration {
+        self.writing_time.replace(Duration::ZERO).unwrap_or_default()
+    }
+
     #[inline]
     pub fn wants_flush_time(&self) -> bool {
-        self.flush_time.0
+        self.flush_time.0 || self.writing_time.is_some()
     }
 
     pub fn note_flush_time(&mut self, time: Duration) {
-        self.flush_time = (false, Some(time));
+        self.writing_time.iter_mut().for_each(|sum| *sum += time);
+        if self.flush_time.0 {
+            self.flush_time = (false, Some(time));
+        }
     }
 }

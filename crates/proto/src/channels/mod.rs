@@ -15,6 +15,7 @@
 //! 6. A trunk on which channels are forwarded is *gathered*: it is written only in [`rounds`].
 
 mod envelope;
+mod hop_choice;
 mod receiving;
 mod rounds;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Incarnation, Time};
 
 use self::envelope::{Envelope, take_run};
+pub use self::hop_choice::{HopChoice, HopLimits, Traffic};
 pub use self::receiving::{Arrival, ToForward};
 use self::rounds::Rounds;
 use self::trunk::{Holder, Origin, Place, Trunk};

@@ -7,7 +7,8 @@ use tidemark_dpr::TombstoneLimits;
 use tidemark_log::{Limits, SharedLogLimits};
 use tidemark_node::OnCrash;
 use tidemark_proto::Settings;
-use tidemark_worker::{GrantLimits, HopLimits, Tuning, WindowLimits};
+use tidemark_proto::channels::HopLimits;
+use tidemark_worker::{GrantLimits, Tuning, WindowLimits};
 
 use super::dice::Dice;
 use super::run::LONGEST_COMMIT;
@@ -204,8 +205,7 @@ impl Shape {
         tuning.mirrors = self.has_mirrors;
         if self.has_two_hops {
             let (period, workers) = (dice.millis(20..200), dice.pick(&[2, 2, 4]));
-            tuning.hops =
-                HopLimits { period, clients: 1, workers, packets_per_s: 0, busy_percent: 0 };
+            tuning.hops = HopLimits { period, ends: 1, workers, packets_per_s: 0, busy_percent: 0 };
         }
         if self.forgets_tombstones() {
             tuning.tombstones = TombstoneLimits { min_life: dice.millis(1..100), spare_bytes: 0 };

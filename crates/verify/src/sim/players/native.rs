@@ -1,8 +1,11 @@
 //! A game server with the native client.
 
+use std::time::Duration;
+
 use tidemark_client::{Answer, Call, Completion, Core, Failure, Mode};
 use tidemark_command::Reply;
 use tidemark_dpr::{ClientId, Session, Time};
+use tidemark_proto::channels::HopLimits;
 
 use super::{Move, Player};
 use crate::history::{Ask, Outcome, SessionKind};
@@ -28,7 +31,25 @@ impl GameServer {
         let mut core = Core::new(ClientId(env.dice.wide_bits()), env.seeds());
         let player = |_| (Player::new(SessionKind::Native, env), Some(core.new_session()));
         let players = (0..players).map(player).collect();
-        GameServer { core, wires: Wires::default(), players }
+        let server = GameServer { core, wires: Wires::default(), players };
+        if env.shape.has_two_hops && server.players.len().is_multiple_of(2) {
+            server.choosing_two_hops()
+        } else {
+            server
+        }
+    }
+
+    /// Makes it choose two hops for itself at any load, as one among hundreds of workers does when busy.
+    pub fn choosing_two_hops(mut self) -> GameServer {
+        let period = Duration::from_millis(150);
+        self.core.set_hop_limits(HopLimits {
+            period,
+            ends: 1,
+            workers: 3,
+            packets_per_s: 0,
+            busy_percent: 0,
+        });
+        self
     }
 
     /// Makes all its players keep to one shard.

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tidemark_dpr::{ShardId, probe};
 use tidemark_proto::Trust;
-use tidemark_worker::{HopLimits, Tuning};
+use tidemark_proto::channels::HopLimits;
+use tidemark_worker::Tuning;
 
 use super::long_jobs::guards_against;
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
@@ -46,7 +47,7 @@ impl Story {
             shape.retune = |tuning| {
                 let (period, workers) = (Duration::from_millis(200), NODES);
                 let hops =
-                    HopLimits { period, clients: 1, workers, packets_per_s: 0, busy_percent: 0 };
+                    HopLimits { period, ends: 1, workers, packets_per_s: 0, busy_percent: 0 };
                 Tuning { hops, max_uncommitted_bytes: 1 << 20, ..tuning }
             };
         });
@@ -99,6 +100,20 @@ fn a_client_leaves_an_entry_that_it_cannot_reach_long_before_its_connection_fail
         story.world.env.network.cuts.clear();
         story.end(900)
     });
+}
+
+#[test]
+fn a_busy_client_takes_two_hops_though_no_worker_asks_it_to() {
+    for chooses in [false, true] {
+        let mut world = cluster_with(1, NODES, 2, 1, |shape| shape.settings.shards = NODES);
+        world.spawn((PLAYER_HOSTS[0], Role::Client, Trust::Client), |env, _, _| {
+            let server = GameServer::new(env, 9);
+            if chooses { server.choosing_two_hops() } else { server }
+        });
+        play(&mut world, 4000);
+        assert_eq!(status(&world).readings.two_hop_replies > 100, chooses);
+        finish(&mut world).unwrap();
+    }
 }
 
 #[test]
