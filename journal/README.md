@@ -1105,7 +1105,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B381 | [A paced pipeline runs twice](bug-B381-a-paced-pipeline-runs-twice.md) |
 | A380 | [A write that passed a late etcd is lost unnoticed](bug-A380-a-write-that-passed-a-late-etcd.md) |
 | B382 | [A running coordinator commits what an old disk lacks](bug-B382-a-running-coordinator-commits-what-an-old-disk-lacks.md) |
-| E380 | [A paced command times out after the faults](bug-E380-a-paced-command-times-out-after-the-faults.md) |
+| E380 | [A pipeline times out while its writes wait for a copy](bug-E380-a-paced-command-times-out-after-the-faults.md) |
 | B189 | [The page gives false figures in an outage](bug-B189-the-page-in-an-outage.md) |
 | D235 | [No probe tells a load balancer that a node is cut off](bug-D235-no-probe-for-a-cut-off-node.md) |
 | D340 | [A full link looks like a dead machine under a short lease](bug-D340-full-link-under-a-short-lease.md) |

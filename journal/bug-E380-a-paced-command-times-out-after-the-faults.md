@@ -1,10 +1,14 @@
-# E380. A paced command times out after the faults
+# E380. A pipeline times out while its writes wait for a copy
 
-**Open.** `tidemark sim --seed 8511 --on-crash rollback` shows it, as one seed of that test's 10,688.
+**Fixed.** `tidemark sim --seed 8511 --on-crash rollback` showed it at 35db004a.
 
-- **How it shows:** nine seconds after the faults began, and just as the cluster becomes healthy, one `RPUSH` gets `TRYAGAIN` after its timeout of 500 ms. It did not run. The shape has a lease of 100 ms.
-- **Cause:** not established. Its connection heard nothing for 426 ms. The seed passes with `--plant "ignore a grant"`, so [pacing](860-queues-stay-at-the-client.md) is the suspect, but that also changes the run's timing. Seeds 1001380 and 1014430 were of that kind.
+**How it showed.** With a timeout of 500 ms and a `max_loss` of 100, the third command of a pipeline got `TRYAGAIN` with no fault. It had not run.
 
-**Why it is open.** It was found too late to fix, and then to run the other seeds again.
+**A wrong guess.** The seed passed with `--plant "ignore a grant"`, so we blamed pacing, and named this file for it. That only shifted the run. The trace of frames shows 380 ms of `Deferred`, and no grant.
 
-**Test.** `a_short_timeout_is_met_on_a_paced_link_once_the_faults_are_over` in the simulator. `every_promise_holds_through_random_faults` leaves that one seed to it. A change that only shifts the seed will make the first fail, and is no fix.
+**Cause.** Large writes [wait for a copy that they have outrun](441-copies-that-are-outrun.md), until they are near their deadlines. Near meant nine tenths of `max_loss`, which was 90 ms here.
+The whole pipeline had to run in those, on a shard that such a `max_loss` also makes pause.
+
+**Fix.** Near is at least 400 ms. Nothing changes at the defaults, where it is 900.
+
+**Test.** `a_short_max_loss_leaves_a_deferred_request_no_less_time_to_run`. The sweep has its seed again.

@@ -21,6 +21,9 @@ use super::{Answer, Core, Failure, Mode, NO_DEADLINE_YET, OnDeferral, Replies, R
 /// A refused request is not sent again this close to its deadline. It is known not to have run, and
 /// one more attempt, still in flight at the deadline, would only put it in doubt.
 const RESEND_MARGIN: Duration = Duration::from_millis(20);
+/// A deferred write is near its deadline once it has only this long left, however short `max_loss` is. The rest
+/// of its pipeline must run in that time too, and a short `max_loss` makes shards pause more often.
+const MIN_TIME_TO_RUN: Duration = Duration::from_millis(400);
 /// How often a shard is offered one of the requests that it has deferred.
 const TURN_EVERY: Duration = Duration::from_millis(10);
 /// A slot's replies are dropped once it has been idle for between one and two of these.
@@ -203,7 +206,7 @@ impl<T> Core<T> {
                 && deadline.is_some_and(|due| match due {
                     // Otherwise writes that have deadlines could pass it without end.
                     NO_DEADLINE_YET => waited == u16::from(Request::MAX_VERSIONS_WAITED),
-                    _ => due - now < self.max_exposure,
+                    _ => due - now < self.max_exposure.max(MIN_TIME_TO_RUN),
                 }),
             is_plain: session.id() == SessionId::NONE,
             reply_limit: run.reply_limit,

@@ -197,6 +197,19 @@ fn a_request_that_has_been_deferred_says_when_its_deadline_is_near() {
 }
 
 #[test]
+fn a_short_max_loss_leaves_a_deferred_request_no_less_time_to_run() {
+    let mut script = Script::unfed(&[crate::script::worker(0)]);
+    script.view.settings.max_loss = std::time::Duration::from_millis(100);
+    script.feed_whole();
+    script.start(0, Mode::Native, Some(script.now.time + std::time::Duration::from_millis(500)));
+    let first = script.one_sent();
+    script.pass(150);
+    script.answer(first, Outcome::Deferred);
+    script.pass(10);
+    assert!(script.one_sent().request.is_near_deadline);
+}
+
+#[test]
 fn a_retry_that_waits_for_memory_holds_up_no_other_request() {
     let mut script = Script::new();
     script.start(0, Mode::Retry { stamp: Stamp(9) }, None);

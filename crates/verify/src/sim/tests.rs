@@ -73,8 +73,6 @@ mod wrong_disks;
 mod zones;
 
 const SEEDS_PER_CORE: u64 = 334;
-/// It has a test of its own while that bug is open.
-const SEED_OF_E380: u64 = 8511;
 
 #[test]
 fn a_seed_replays_its_run_exactly() {
@@ -85,25 +83,10 @@ fn a_seed_replays_its_run_exactly() {
 }
 
 #[test]
-#[should_panic(expected = "open bug E380:")]
-fn a_short_timeout_is_met_on_a_paced_link_once_the_faults_are_over() {
-    let campaign = Campaign { may_draw_mirrors: true, ..Campaign::default() };
-    let results = campaign.run(SEED_OF_E380..SEED_OF_E380 + 1);
-    let is_only_late = results.to_string().contains("VIOLATIONS, all of timing");
-    assert!(results.failures.is_empty() || is_only_late, "{results}");
-    assert!(results.failures.is_empty(), "open bug E380: {results}");
-}
-
-#[test]
 fn every_promise_holds_through_random_faults() {
     let campaign = Campaign { may_draw_mirrors: true, ..Campaign::default() };
-    let end = SEEDS_PER_CORE * cores() as u64;
-    let results = campaign.run(0..end.min(SEED_OF_E380));
+    let results = campaign.run(0..SEEDS_PER_CORE * cores() as u64);
     assert!(results.failures.is_empty(), "{results}");
-    if end > SEED_OF_E380 + 1 {
-        let rest = campaign.run(SEED_OF_E380 + 1..end);
-        assert!(rest.failures.is_empty(), "{rest}");
-    }
     assert!(results.reached.contains_key("coordinator: does without its store"), "{results}");
     assert!(results.reached.len() >= 30, "the runs have become too tame\n{results}");
 }
