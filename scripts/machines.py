@@ -34,6 +34,8 @@ Options = argparse.Namespace
 PORT = 6379
 FAST_CLUSTER_PORT = PORT + 6
 PORTS_PER_NODE = 1000
+# What `usage` counts. All but the last are reported as percentages of a host's processor time.
+USES = ("tidemark", "its system calls", "other programs", "disk", "stolen", "idle", "packets sent a second")
 
 
 class Host(NamedTuple):
@@ -154,21 +156,35 @@ def check(o: Options) -> None:
 
 
 def usage(_: Options) -> None:
-    """Prints the time, and the processors' busy and total ticks, every second."""
+    """Prints the time and the counters of `USES`, every second."""
     while True:
-        ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-        print(round(time.time(), 1), sum(ticks) - ticks[3] - ticks[4], sum(ticks), flush=True)
+        user, nice, system, idle, disk, irq, soft_irq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+        own = [0, 0]
+        for stat in Path("/proc").glob("[0-9]*/stat"):
+            with suppress(OSError):
+                name, rest = stat.read_text().rsplit(")", 1)
+                if name.endswith("(tidemark"):
+                    own = [total + int(ticks) for total, ticks in zip(own, rest.split()[11:13], strict=True)]
+        other = user + nice + system + irq + soft_irq - sum(own)
+        names, counts = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+        print(round(time.time(), 1), *own, other, disk, stolen, idle, counts[names.index("OutSegs")], flush=True)
         time.sleep(1)
 
 
-def busy_shares(logs: list[Path], begin: float, end: float) -> str:
-    shares = []
+def time_spent(logs: list[Path], begin: float, end: float) -> str:
+    """The median host's share of each use, with that of the host at nine tenths and of the highest."""
+    hosts: list[list[float]] = []
     for log in logs:
         rows = [[float(word) for word in line.split()] for line in log.read_text().splitlines()]
         rows = [row for row in rows if begin <= row[0] <= end]
         if len(rows) > 1:
-            shares.append((rows[-1][1] - rows[0][1]) / (rows[-1][2] - rows[0][2]))
-    return f"{statistics.median(shares):.0%} busy (at most {max(shares):.0%})" if shares else "not recorded"
+            seconds, *ticks, packets = (last - first for first, last in zip(rows[0], rows[-1], strict=True))
+            hosts.append([*(100 * it / sum(ticks) for it in ticks), packets / seconds])
+    columns = [sorted(column) for column in zip(*hosts, strict=True)]
+    figures = [
+        f"{name} {it[len(it) // 2]:.0f} ({it[len(it) * 9 // 10]:.0f}, {it[-1]:.0f})" for name, it in zip(USES, columns, strict=False)
+    ]
+    return ", ".join(figures) or "not recorded"
 
 
 def report(o: Options) -> None:
@@ -186,8 +202,7 @@ def report(o: Options) -> None:
         print("  reply_us", run["reply_us"], "commit_ms", run["commit_ms"])
         for role, files in (("servers", o.dir.glob("*/node-*.log")), ("load", parts)):
             logs = sorted({file.with_name("usage.log") for file in files})
-            print(f"  {role}", busy_shares(logs, begin, begin + run["seconds"]), end="")
-        print()
+            print(f"  {role}:", time_spent(logs, begin, begin + run["seconds"]))
         if o.by_second:
             seconds = [[tick for tick in run["timeline"] if tick["at_ms"] // 1000 == at] for at in range(int(run["seconds"]))]
             print("  thousands of operations", *(round(statistics.mean(t["ops_per_s"] for t in s) / 1e3) for s in seconds))

@@ -12,7 +12,8 @@ use tidemark_proto::WorkerId;
 use crate::leader::context::Context;
 
 /// Each is timed from when the version ended.
-const STAGES: [&str; 4] = ["half had reported", "all had", "the cut was found", "it was announced"];
+const STAGES: [&str; 5] =
+    ["half had reported", "nine in ten had", "all had", "the cut was found", "it was announced"];
 const NOTABLE: Duration = Duration::from_millis(100);
 const SAY_EVERY: Duration = Duration::from_secs(5);
 /// A look goes over every shard.
@@ -75,11 +76,12 @@ impl Followed {
         let is_announced = |shard: ShardId| cx.announced.frontier.cut[shard] >= version;
         while match self.stages.len() {
             0 => 2 * late().count() <= cx.heard.len(),
-            1 => {
+            1 => 10 * late().count() <= cx.heard.len(),
+            2 => {
                 late().next().inspect(|&it| self.awaited = Some(cx.view.layout.owner(it))).is_none()
             }
-            2 => shards().all(|shard| cx.finder.cut()[shard] >= version),
-            3 => shards().all(is_announced),
+            3 => shards().all(|shard| cx.finder.cut()[shard] >= version),
+            4 => shards().all(is_announced),
             _ => return true,
         } {
             self.stages.push(now - self.ended_at);
@@ -117,7 +119,7 @@ mod tests {
 
     use super::*;
 
-    fn described(versions: &[([u64; 4], u16)]) -> Option<String> {
+    fn described(versions: &[([u64; 5], u16)]) -> Option<String> {
         let mut summary = Summary::default();
         for &(stages, node) in versions {
             let last = WorkerId { node: NodeId(node), index: 0 };
@@ -129,11 +131,15 @@ mod tests {
     #[test]
     fn late_commits_are_described_by_stage_and_name_the_worker_that_is_most_often_last() {
         assert_eq!(described(&[]), None);
-        assert_eq!(described(&[([5, 20, 21, 30], 1)]), None);
+        assert_eq!(described(&[([5, 8, 20, 21, 30], 1)]), None);
         assert_eq!(
-            described(&[([5, 20, 21, 30], 1), ([6, 200, 202, 210], 7), ([7, 90, 91, 99], 7)])
-                .unwrap(),
-            "commits are late. Of 3 versions, half had reported after 6 ms (at most 7), all had after \
+            described(&[
+                ([5, 8, 20, 21, 30], 1),
+                ([6, 9, 200, 202, 210], 7),
+                ([7, 10, 90, 91, 99], 7)
+            ])
+            .unwrap(),
+            "commits are late. Of 3 versions, half had reported after 6 ms (at most 7), nine in ten had after 9 ms (at most 10), all had after \
              90 ms (at most 200), the cut was found after 91 ms (at most 202), it was announced after \
              99 ms (at most 210); worker 0 of node 7 was last for 2; worker 0 of node 1 was last for 1"
         );
