@@ -12,6 +12,7 @@ mod init;
 mod node;
 mod paths;
 mod process;
+mod restart;
 mod rewind;
 mod status;
 mod target;
@@ -47,6 +48,8 @@ enum Command {
     Top(top::Args),
     /// Move every shard off a node, with no rollback
     Drain(drain::Args),
+    /// Restart every node in turn, each only while all the others are ready
+    Restart(restart::Args),
     /// Copy one committed cut of a running cluster to a directory
     Backup(backup::BackupArgs),
     /// Load a backup into a running cluster that has no keys
@@ -87,6 +90,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Drain(args) => drain::run(args),
+        Command::Restart(args) => restart::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
         Command::Import(args) => import::run(args),

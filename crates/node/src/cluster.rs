@@ -229,9 +229,12 @@ impl Cluster {
 
     /// Lets its bearer read metrics and do nothing else, since it travels in the clear.
     pub fn metrics_token(&self) -> String {
-        let secret = self.peer_secret.as_deref().unwrap_or_default();
-        let token = blake3::derive_key("tidemark metrics token", secret.as_bytes());
-        blake3::Hash::from(token).to_hex()[..32].into()
+        blake3::Hash::from(self.derived_key("tidemark metrics token")).to_hex()[..32].into()
+    }
+
+    /// Only the holders of the peer secret can work it out.
+    pub(crate) fn derived_key(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, self.peer_secret.as_deref().unwrap_or_default().as_bytes())
     }
 
     pub fn coordinators(&self) -> Vec<SocketAddr> {

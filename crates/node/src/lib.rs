@@ -24,6 +24,7 @@ mod monitor;
 mod mount_note;
 mod names;
 mod processes;
+mod restart_orders;
 mod sealing_keys;
 pub mod stores;
 mod supervisor;
@@ -130,6 +131,7 @@ impl fmt::Display for Role {
 }
 
 /// Runs one node's processes until SIGINT, SIGTERM or SIGHUP. They all log to standard error.
+/// On an order to restart, it stops them and runs this process's command again.
 pub fn run(config_file: &Path, node: NodeId, founds_unasked: bool) -> Result<(), NodeError> {
     let (mut cluster, name) = (Cluster::load(config_file)?, format!("node-{node}"));
     (cluster.founds_unasked, cluster.config_file) = (founds_unasked, Some(config_file.into()));

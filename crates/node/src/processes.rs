@@ -160,6 +160,7 @@ struct Listing {
 #[derive(Clone)]
 pub struct ProcessList {
     shared: Arc<(Mutex<Listing>, Condvar)>,
+    file: Arc<File>,
 }
 
 impl ProcessList {
@@ -187,12 +188,20 @@ impl ProcessList {
         }
         fcntl_setfd(&file, FdFlags::empty()).map_err(io::Error::from)?;
         let listing = Listing { is_written: true, ..Listing::default() };
-        let list = ProcessList { shared: Arc::new((Mutex::new(listing), Condvar::new())) };
+        let list = ProcessList {
+            shared: Arc::new((Mutex::new(listing), Condvar::new())),
+            file: file.into(),
+        };
         let writer = list.clone();
         thread::Builder::new()
             .name("process-list".into())
-            .spawn(move || writer.keep_written(&file))?;
+            .spawn(move || writer.keep_written(&writer.file))?;
         Ok(list)
+    }
+
+    /// So that the next program of this process can take the lock.
+    pub(super) fn unlock_on_exec(&self) -> io::Result<()> {
+        Ok(fcntl_setfd(&self.file, FdFlags::CLOEXEC)?)
     }
 
     /// Never waits for the disk.

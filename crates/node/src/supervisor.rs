@@ -12,7 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -38,6 +38,7 @@ use super::{
 };
 use crate::access::{self, Publisher};
 use crate::membership::spawn_heartbeats;
+use crate::restart_orders::{Relauncher, RestartOrders};
 use crate::suspects;
 use crate::watchdog::{Watchdog, is_held_after_its_end};
 
@@ -133,6 +134,12 @@ struct Supervisor {
     being_freed: BTreeMap<NodeId, Workers>,
 }
 
+#[derive(PartialEq, Eq)]
+enum Ending {
+    Stop,
+    Restart,
+}
+
 type Workers = Arc<Mutex<BeingFreed>>;
 
 /// Call it on the main thread: a child is killed when the *thread* that started it ends.
@@ -142,7 +149,9 @@ pub fn supervise(
     list: ProcessList,
     log_forwarder: LogForwarder,
 ) -> Result<(), NodeError> {
-    let (cluster, signals) = (Arc::new(cluster), listen_for_signals()?);
+    let (cluster, (waker, signals)) = (Arc::new(cluster), listen_for_signals()?);
+    let relauncher = Relauncher::new(stop_signals())?;
+    let orders = Arc::new(RestartOrders::new(move || _ = waker.try_send(SIGCHLD)));
     let access = access::follow_files(&cluster)?;
     let address = cluster.machines[&nodes[0]].address(Role::Supervisor);
     let mut me = Process::new(Role::Supervisor, (!cluster.is_local).then_some(nodes[0]), address);
@@ -155,7 +164,7 @@ pub fn supervise(
     for &node in nodes.iter().filter(|_| cluster.config.tuning.on_crash == OnCrash::Recover) {
         being_freed.insert(node, vouch_for(&cluster, node)?);
     }
-    monitor::start(&cluster, nodes, &list)?;
+    monitor::start(&cluster, nodes, &list, &orders)?;
     let _pinner = pin_event_loops(list.clone())?;
     let is_ready = announce::when_ready(cluster.clone(), nodes.into(), list.clone())?;
     let mut supervisor = Supervisor {
@@ -170,9 +179,12 @@ pub fn supervise(
         is_told_to_stop: false,
         being_freed,
     };
-    let outcome = supervisor.run(&is_ready);
-    supervisor.stop(outcome.is_ok());
-    outcome
+    let outcome = supervisor.run(&is_ready, &orders, &relauncher);
+    supervisor.stop(|_| true, outcome.is_ok());
+    let list = supervisor.list.clone();
+    // This writes out the children's last lines.
+    drop(supervisor);
+    if outcome? == Ending::Restart { relauncher.relaunch(&list) } else { Ok(()) }
 }
 
 fn pin_event_loops(list: ProcessList) -> std::io::Result<Pinner> {
@@ -196,13 +208,17 @@ fn vouch_for(cluster: &Cluster, node: NodeId) -> std::io::Result<Workers> {
     Ok(others)
 }
 
-fn listen_for_signals() -> std::io::Result<Receiver<i32>> {
-    let hangup = (!is_ignored(SIGHUP)).then_some(SIGHUP);
-    let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM].into_iter().chain(hangup))?;
+fn stop_signals() -> impl Iterator<Item = i32> {
+    [SIGINT, SIGTERM].into_iter().chain((!is_ignored(SIGHUP)).then_some(SIGHUP))
+}
+
+fn listen_for_signals() -> std::io::Result<(SyncSender<i32>, Receiver<i32>)> {
+    let mut signals = Signals::new(stop_signals().chain([SIGCHLD]))?;
     let (sender, receiver) = sync_channel(MAX_QUEUED_SIGNALS);
+    let waker = sender.clone();
     let forward = move || signals.forever().try_for_each(|signal| sender.send(signal));
     thread::Builder::new().name("signals".into()).spawn(forward)?;
-    Ok(receiver)
+    Ok((waker, receiver))
 }
 
 /// Whether this process was started with the signal ignored, as `nohup` does with SIGHUP.
@@ -214,8 +230,22 @@ fn is_ignored(signal: i32) -> bool {
 }
 
 impl Supervisor {
-    fn run(&mut self, is_ready: &AtomicBool) -> Result<(), NodeError> {
+    fn run(
+        &mut self,
+        is_ready: &AtomicBool,
+        orders: &RestartOrders,
+        relauncher: &Relauncher,
+    ) -> Result<Ending, NodeError> {
         while !self.is_told_to_stop {
+            if let Some(node) = orders.take() {
+                tracing::info!("node {node} restarts, as `tidemark restart` has asked");
+                if !self.cluster.is_local {
+                    return Ok(Ending::Restart);
+                }
+                self.restart_processes(node);
+                self.is_told_to_stop = relauncher.has_had_signal();
+                continue;
+            }
             self.tend();
             // A real node keeps its workers going for other coordinators. Here there are none.
             if self.cluster.is_local
@@ -226,7 +256,15 @@ impl Supervisor {
             }
             self.sleep(Instant::now() + Duration::from_secs(3600));
         }
-        Ok(())
+        Ok(Ending::Stop)
+    }
+
+    /// For a node that shares its supervisor with others.
+    fn restart_processes(&mut self, node: NodeId) {
+        self.stop(|post| post.node == node, true);
+        for post in self.posts.iter_mut().filter(|post| post.node == node) {
+            (post.start_at, post.last_successor) = (Some(Instant::now()), LastSuccessor::None);
+        }
     }
 
     /// Buries the dead, and starts whatever is due.
@@ -259,19 +297,19 @@ impl Supervisor {
             matches!(signal, Ok(SIGINT | SIGTERM)) || (is_running && signal == Ok(SIGHUP));
     }
 
-    fn stop(&mut self, is_orderly: bool) {
+    fn stop(&mut self, which: impl Fn(&Post) -> bool + Copy, is_orderly: bool) {
         if is_orderly {
             tracing::info!("stopping: committing what has been answered");
-            self.posts.iter().for_each(|post| post.signal(Signal::CONT));
+            self.posts.iter().filter(|post| which(post)).for_each(|post| post.signal(Signal::CONT));
             for (kind, timeout) in STOP_ORDER {
-                let is_of_kind = |post: &Post| post.process.role.name() == kind;
+                let is_of_kind = |post: &Post| which(post) && post.process.role.name() == kind;
                 if !self.end(is_of_kind, Signal::TERM, timeout) {
                     tracing::warn!("a {kind} did not stop within {timeout:?}, and is killed");
                     self.end(is_of_kind, Signal::KILL, Duration::ZERO);
                 }
             }
         }
-        if !self.end(|_| true, Signal::KILL, KILL_TIMEOUT) {
+        if !self.end(which, Signal::KILL, KILL_TIMEOUT) {
             tracing::warn!("a process is stuck in a disk; it will die when that disk responds");
         }
     }

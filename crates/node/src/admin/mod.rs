@@ -1,12 +1,14 @@
-//! What an operator asks of a running cluster: its status, a drain, or to go on at a risk.
+//! What an operator asks of a running cluster: its status, a drain, a restart, or to go on at a risk.
 
 mod cluster_ports;
 mod coordinators;
 pub mod founding;
 pub mod holdup;
 mod report;
+pub mod restart;
 pub mod rewind;
 pub mod roll_call;
+pub(crate) mod supervisors;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;

@@ -6,7 +6,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use hyper::{Request, header};
 use serde_json::{Value, json};
 use tidemark_dpr::{NodeId, ShardId};
 use tidemark_proto::{
@@ -14,14 +13,14 @@ use tidemark_proto::{
 };
 use tidemark_runtime::Clock;
 
-use super::{ASK_TIMEOUT, Admin};
-use crate::http::{self, Endpoint};
-use crate::monitor::{MEANT_FOR, name_tag};
-use crate::{Cluster, Config, Machine, NodeError, Process, ProcessList, Role, State, up};
+use super::{Admin, supervisors};
+use crate::{Cluster, Config, NodeError, Process, ProcessList, Role, State, up};
 
 pub struct Report {
     /// Those that exist now.
     pub processes: Vec<Process>,
+    /// Those that should, and do not.
+    pub missing_processes: Vec<Process>,
     /// `None` if no coordinator answered. An older answer never stands in, since someone may have
     /// been told of a later commit.
     pub status: Option<ClusterStatus>,
@@ -54,7 +53,7 @@ impl Report {
             let is_member = |node: &NodeId| workers.iter().any(|it| it.worker.node == *node);
             draining.retain(|node| cluster.machines.contains_key(node) || is_member(node));
         }
-        let lists = http::runtime()?.block_on(ask_supervisors(cluster));
+        let lists = supervisors::ask_for_processes(cluster, cluster.machines.keys().copied())?;
         let (mut processes, mut silent) = (Vec::new(), Vec::new());
         for (node, list) in lists {
             match list {
@@ -105,8 +104,8 @@ impl Report {
             problems.push("the coordinator is still settling the shards".into());
         }
         problems.extend(status.iter().flat_map(|it| &it.full_workers).map(memory_problem));
-        processes.retain(|process| process.state != State::Gone);
-        Report { processes, status: status.ok(), problems }
+        let missing_processes = processes.extract_if(.., |it| it.state == State::Gone).collect();
+        Report { processes, missing_processes, status: status.ok(), problems }
     }
 
     pub fn is_healthy(&self) -> bool {
@@ -327,24 +326,4 @@ pub fn runs(shards: &[ShardId]) -> String {
         _ => run[0].to_string(),
     };
     shards.chunk_by(|a, b| a.0 + 1 == b.0).map(run).collect::<Vec<_>>().join(",")
-}
-
-async fn ask_supervisors(cluster: &Cluster) -> Vec<(NodeId, io::Result<Vec<Process>>)> {
-    let ask = |(&node, machine): (&NodeId, &Machine)| {
-        let url = format!("http://{}", machine.address(Role::Supervisor));
-        let request = Request::get("/processes")
-            .header(MEANT_FOR, name_tag(cluster))
-            .header(header::AUTHORIZATION, format!("Bearer {}", cluster.metrics_token()));
-        let asking = async move {
-            let mut endpoint = Endpoint::new(url.parse().map_err(io::Error::other)?, None, None);
-            let sending = endpoint.send(request.body("".into()).map_err(io::Error::other)?);
-            Ok(serde_json::from_slice(&tokio::time::timeout(ASK_TIMEOUT, sending).await??)?)
-        };
-        (node, tokio::spawn(asking))
-    };
-    let mut lists = Vec::new();
-    for (node, asking) in cluster.machines.iter().map(ask).collect::<Vec<_>>() {
-        lists.push((node, asking.await.unwrap_or_else(|error| Err(error.into()))));
-    }
-    lists
 }

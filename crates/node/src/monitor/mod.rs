@@ -8,6 +8,7 @@
 //! | `/` | the web page, which draws `/summary.json` |
 //! | `/metrics` | OpenMetrics |
 //! | `/processes` | this node's processes, for `tidemark status` |
+//! | `/restart` | takes an [order](crate::restart_orders) from `tidemark restart` |
 //!
 //! The first three say only yes or no. Off loopback, the others need the metrics token.
 
@@ -34,6 +35,7 @@ use tokio::task::JoinHandle;
 
 use super::{Cluster, Config, NodeError, Process, ProcessList, Role, State};
 use crate::admin::{Admin, AdminError, Report, is_ready};
+use crate::restart_orders::{PROOF, RestartOrders, proof};
 
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 8192;
@@ -59,6 +61,7 @@ struct Monitor {
     cluster: Arc<Cluster>,
     node: NodeId,
     list: ProcessList,
+    orders: Arc<RestartOrders>,
     last_status: Remembered,
     last_health: Remembered,
 }
@@ -87,15 +90,16 @@ pub fn start(
     cluster: &Arc<Cluster>,
     nodes: &[NodeId],
     list: &ProcessList,
+    orders: &Arc<RestartOrders>,
 ) -> Result<(), NodeError> {
     let runtime = crate::http::runtime()?;
     for &node in nodes {
         let address = cluster.machines[&node].listen(Role::Supervisor);
         let listener = runtime.block_on(TcpListener::bind(address));
         let listener = listener.map_err(|error| NodeError::Listen { address, error })?;
-        let (cluster, list) = (cluster.clone(), list.clone());
+        let (cluster, list, orders) = (cluster.clone(), list.clone(), orders.clone());
         let (last_status, last_health) = Default::default();
-        let monitor = Monitor { cluster, node, list, last_status, last_health };
+        let monitor = Monitor { cluster, node, list, orders, last_status, last_health };
         runtime.spawn(accept(listener, Arc::new(monitor)));
     }
     let serve = move || runtime.block_on(std::future::pending::<()>());
@@ -160,6 +164,10 @@ impl Monitor {
                 let why = format!("its address now belongs to the cluster `{name}`\n");
                 (StatusCode::MISDIRECTED_REQUEST, PLAIN, why)
             }
+            "/restart" => match self.restart(request) {
+                Ok(()) => verdict(true),
+                Err((code, why)) => (code, PLAIN, why),
+            },
             "/metrics" => (StatusCode::OK, OPEN_METRICS, self.metrics()),
             "/processes" => (
                 StatusCode::OK,
@@ -186,6 +194,17 @@ impl Monitor {
         }
         let response = response.header(header::CONTENT_SECURITY_POLICY, ONLY_OWN_FILES);
         response.body(body.into()).expect("the headers are constants")
+    }
+
+    fn restart(&self, request: &Request<()>) -> Result<(), (StatusCode, String)> {
+        let given = request.headers().get(PROOF).and_then(|it| blake3::Hash::from_hex(it).ok());
+        if given != Some(proof(&self.cluster, self.node, &self.processes())) {
+            let why = "the order is not from a holder of the peer secret, or its gateway has \
+                       started again since it was given\n";
+            return Err((StatusCode::FORBIDDEN, why.into()));
+        }
+        let refuse = |error| (StatusCode::CONFLICT, format!("it could not start again: {error}\n"));
+        self.orders.give(&self.cluster, self.node).map_err(refuse)
     }
 
     fn admits(&self, request: &Request<()>) -> bool {
