@@ -1,4 +1,4 @@
-# Builds the examples, drivers and tests of C, C++ and C#, for `clients/test.sh`:
+# Builds the examples, drivers and tests of C, C++, C# and Go, for `clients/test.sh`:
 #     cargo build -p tidemark-c && make -f clients/native.mk
 LIBRARY ?= $(CURDIR)/target/debug
 BUILD := $(LIBRARY)/clients
@@ -13,7 +13,7 @@ C_PROGRAMS := $(addprefix $(BUILD)/,trade-c driver-c misuse-c rate)
 CPP_PROGRAMS := $(addprefix $(BUILD)/,trade-cpp driver-cpp misuse-cpp)
 CSHARP_PROGRAMS := $(addprefix $(BUILD)/,trade.exe driver.exe misuse.exe)
 
-all: $(C_PROGRAMS) $(CPP_PROGRAMS) $(CSHARP_PROGRAMS)
+all: $(C_PROGRAMS) $(CPP_PROGRAMS) $(CSHARP_PROGRAMS) go
 
 $(BUILD)/trade-c: examples/trade.c ; $(C)
 $(BUILD)/driver-c: $(DRIVERS)/driver.c examples/trade.c ; $(C)
@@ -29,6 +29,12 @@ $(BUILD)/misuse.exe: clients/csharp/tests/Misuse.cs ; $(CSHARP)
 $(C_PROGRAMS) $(CPP_PROGRAMS): clients/c/tidemark.h | $(BUILD)/libtidemark.so
 $(CPP_PROGRAMS): clients/cpp/tidemark.hpp
 $(CSHARP_PROGRAMS): clients/csharp/Tidemark.cs | $(BUILD)/libtidemark.so
+
+# Go knows by itself what is out of date. Its race detector needs the C compiler.
+.PHONY: go
+go:
+	CC=$(CC) go -C $(DRIVERS)/go build -race -o $(BUILD)/driver-go
+	CC=$(CC) go -C examples/go build -race -o $(BUILD)/trade-go ./trade/demo
 
 # Mono looks for the library beside the program.
 $(BUILD)/libtidemark.so:

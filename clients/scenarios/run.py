@@ -42,6 +42,11 @@ LIBRARIES = {
         ["node", NODE_BUILD / "examples/trade.mjs"],
         {"gateways", "routes", "pipelining", "holding"},
     ),
+    "go": (
+        [NATIVE_BUILD / "driver-go"],
+        [NATIVE_BUILD / "trade-go"],
+        {"gateways", "routes", "pipelining", "holding", "cancelling"},
+    ),
     "rust": (
         [RUST_EXAMPLES / "scenario-driver"],
         [RUST_EXAMPLES / "trade"],
