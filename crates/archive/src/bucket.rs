@@ -4,7 +4,8 @@
 //! and credentials come from the usual `AWS_` variables, or else from the machine's role.
 
 use std::collections::VecDeque;
-use std::fs::DirBuilder;
+use std::fs::{DirBuilder, File};
+use std::io::{Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
@@ -13,11 +14,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
+use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use tidemark_dpr::WallTime;
+use tokio::io::AsyncWriteExt;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::error::Result;
@@ -28,6 +31,11 @@ const RETRY_FOR: Duration = Duration::from_secs(10);
 /// Bounds on what [`Bucket::get_many`] has asked for and not yet given.
 const READ_AHEAD_REQUESTS: usize = 32;
 const READ_AHEAD_BYTES: u64 = 64 << 20;
+/// One of these must say where a bucket is. Nothing is sent to a server that was only guessed.
+const S3_LOCATORS: [&str; 5] =
+    ["AWS_REGION", "AWS_DEFAULT_REGION", "AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"];
+/// A file is copied in parts of this size. S3 takes 10,000 of them.
+const PART_BYTES: usize = 16 << 20;
 
 #[derive(Clone)]
 pub struct Bucket {
@@ -60,6 +68,10 @@ impl Bucket {
             Url::Directory(path) => {
                 std::fs::read_dir(path).map_err(|error| unusable(url, &error))?;
                 open_directory(path)
+            }
+            Url::S3 { .. } if S3_LOCATORS.iter().all(|it| std::env::var_os(it).is_none()) => {
+                let why = "set AWS_REGION, or AWS_ENDPOINT_URL for a server other than Amazon's";
+                return Err(ArchiveError::Store { place: url.to_string(), why: why.into() });
             }
             Url::S3 { bucket, prefix } => open_s3(bucket, prefix),
         };
@@ -102,6 +114,31 @@ impl Bucket {
                 Err(Error::AlreadyExists { .. }) => Ok(false),
                 other => other.map(|_| true),
             }
+        })
+    }
+
+    /// Copies a file of any size to an object.
+    pub fn upload(&self, file: &std::path::Path, name: &str) -> Result<()> {
+        let mut writer = BufWriter::with_capacity(self.store.clone(), name.into(), PART_BYTES);
+        let copied = self.runtime.block_on(async {
+            let (mut file, mut part) = (File::open(file)?, vec![0; PART_BYTES]);
+            while let length @ 1.. = file.read(&mut part)? {
+                writer.write_all(&part[..length]).await?;
+            }
+            writer.shutdown().await
+        });
+        copied.map_err(|error| unusable(self.place(name), &error))
+    }
+
+    /// Copies a listed object of any size to a file.
+    pub fn download(&self, object: &Listed, file: &std::path::Path) -> Result<()> {
+        let Listed { name, bytes, .. } = object;
+        let failed = |error| unusable(file.display(), &error);
+        let mut out = File::create(file).map_err(failed)?;
+        let part = |at: u64| (name.clone(), Some(at..(at + PART_BYTES as u64).min(*bytes)));
+        self.get_many((0..*bytes).step_by(PART_BYTES).map(part)).try_for_each(|part| {
+            let part = part?.ok_or_else(|| ArchiveError::Missing { place: self.place(name) })?;
+            out.write_all(&part).map_err(failed)
         })
     }
 

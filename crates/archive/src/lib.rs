@@ -10,10 +10,14 @@ mod bucket;
 mod error;
 mod format;
 mod index;
+mod reader;
+mod times;
 mod url;
 
 pub use bucket::{Bucket, Listed};
 pub use error::ArchiveError;
 pub use format::{ArchivedCut, Body, Entry, Extent, Flaw, Object, ObjectId, Run, Snapshot};
 pub use index::Index;
+pub use reader::{Moment, changes};
+pub use times::{CutLabel, Timestamp};
 pub use url::Url;

@@ -19,7 +19,7 @@ impl FromStr for Url {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Url, Self::Err> {
-        const HOW: &str = "give a directory, or s3://bucket/prefix";
+        const HOW: &str = "other URLs are not supported; give a directory, or s3://bucket/prefix";
         match text.split_once("://") {
             None if !text.is_empty() => Ok(Url::Directory(text.into())),
             Some(("file", path)) if path.starts_with('/') => Ok(Url::Directory(path.into())),

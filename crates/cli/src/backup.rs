@@ -1,14 +1,14 @@
 //! `tidemark backup` and `tidemark restore`.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
+use tidemark_archive::{Timestamp, Url};
 use tidemark_dpr::ShardId;
 use tidemark_node::admin::runs;
-use tidemark_node::backup::{self, Manifest};
+use tidemark_node::backup::{self, Source};
 
 use crate::accept::SHARDS_GO_BACK;
 use crate::confirm::confirm;
@@ -16,8 +16,9 @@ use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
-    /// A new or empty directory
-    to: PathBuf,
+    /// A new or empty directory, or s3://bucket/prefix
+    #[arg(value_name = "URL")]
+    to: Url,
     /// How much of its data each worker is asked for in a second, unless the writes outrun that
     #[arg(long, value_name = "SIZE", default_value = "32MiB")]
     rate: ByteSize,
@@ -30,11 +31,15 @@ pub struct BackupArgs {
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
-    /// The directory of a backup
-    from: PathBuf,
+    /// A backup or an archive: a directory, or s3://bucket/prefix
+    #[arg(value_name = "URL")]
+    from: Url,
+    /// Load the archive's last cut at or before this time, such as 2027-01-31T13:20:00Z [default: its newest]
+    #[arg(long, value_name = "TIME")]
+    at: Option<Timestamp>,
     // This shows that a backup would load, with no cluster (journal/72-backups-of-any-size.md). No
     // gain was measured. It is off because it restores nothing. Use it before you rely on a backup.
-    /// Only check that the backup is whole and would load. This needs no cluster
+    /// Only check that the backup or the cut is whole and would load. This needs no cluster
     #[arg(long)]
     check: bool,
     /// Replace only these shards, such as 3,8-11, in a cluster that keeps its others
@@ -69,51 +74,59 @@ pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
     ensure!(args.rate.0 > 0, "a rate of 0 would never finish");
     let cluster = args.target.cluster()?;
     let Shards(left_out) = args.without.unwrap_or_default();
-    let manifest =
-        with_bar("copying", |show| backup::take(&cluster, &args.to, &left_out, args.rate.0, show))?;
-    println!("{} holds {}", args.to.display(), describe(&manifest));
+    let take = |show: Show| backup::take_to(&cluster, &args.to, &left_out, args.rate.0, show);
+    let manifest = with_bar("copying", take)?;
+    let bytes = manifest.shards.iter().map(|shard| shard.bytes).sum();
+    let held = describe(manifest.shards.len(), &manifest.taken_at, bytes);
+    println!("{} holds {held}{}", args.to, note_gaps(&manifest.left_out));
     Ok(())
 }
 
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
+    let at = args.at.map(|it| it.0);
+    let source = with_bar("fetching", |show| Source::open(&args.from, at, show))?;
+    let (count, time, gaps) = (source.shards(), source.time(), note_gaps(source.left_out()));
     if args.check {
-        println!("{} is whole: {}", args.from.display(), describe(&Manifest::verify(&args.from)?));
+        with_bar("checking", |show| {
+            ShardId::all(count)
+                .try_for_each(|it| source.verify(it).map(|()| show(it.index() + 1, count)))
+        })?;
+        println!("{} is whole: {}{gaps}", args.from, describe(count, &time, source.bytes()));
         return Ok(());
     }
-    let (manifest, cluster) = (Manifest::verify(&args.from)?, args.target.cluster()?);
-    let from = (&*args.from, &manifest);
+    let cluster = args.target.cluster()?;
     let keys = if let Some(Shards(shards)) = &args.shards {
         println!(
-            "Shards {} will lose their keys, and get those that they had at {}.\n\
+            "Shards {} will lose their keys, and get those that they had at {time}.\n\
              The whole cluster is closed to clients until that is done.\n\n{SHARDS_GO_BACK}",
             runs(shards),
-            manifest.taken_at
         );
         if !args.yes {
             confirm("accept")?;
         }
-        with_bar("restoring", |show| backup::restore_shards(&cluster, from, shards, show))?
+        with_bar("restoring", |show| backup::restore_shards(&cluster, &source, shards, show))?
     } else {
-        with_bar("restoring", |show| backup::restore(&cluster, from, show))?
+        with_bar("restoring", |show| backup::restore(&cluster, &source, show))?
     };
-    println!("restored {keys} keys, and all are committed{}", note_gaps(&manifest));
+    println!("restored {keys} keys, and all are committed{gaps}");
+    println!("they are as they were at {time}");
     Ok(())
 }
 
-fn describe(manifest @ Manifest { shards, taken_at, .. }: &Manifest) -> String {
-    let gaps = note_gaps(manifest);
-    let size = ByteSize(shards.iter().map(|shard| shard.bytes).sum());
-    format!("{} shards as committed at {taken_at}, in {size}{gaps}", shards.len())
+fn describe(shards: usize, time: &str, bytes: u64) -> String {
+    format!("{shards} shards as committed at {time}, in {}", ByteSize(bytes))
 }
 
-fn note_gaps(Manifest { left_out, .. }: &Manifest) -> String {
+fn note_gaps(left_out: &[ShardId]) -> String {
     match left_out.is_empty() {
         true => String::new(),
         false => format!(". The backup was taken without shards {}", runs(left_out)),
     }
 }
 
-fn with_bar<T>(doing: &'static str, work: impl FnOnce(&mut dyn FnMut(usize, usize)) -> T) -> T {
+type Show<'a> = &'a mut dyn FnMut(usize, usize);
+
+fn with_bar<T>(doing: &'static str, work: impl FnOnce(Show) -> T) -> T {
     let style = ProgressStyle::with_template("{msg} {bar:40} {pos}/{len} shards");
     let bar = ProgressBar::new(0).with_style(style.expect("it is valid")).with_message(doing);
     let result = work(&mut |done, shards| {

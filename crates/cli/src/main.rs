@@ -3,6 +3,7 @@
 mod accept;
 mod backup;
 mod bench;
+mod changes;
 mod confirm;
 mod demo;
 mod drain;
@@ -50,10 +51,12 @@ enum Command {
     Drain(drain::Args),
     /// Restart every node in turn, each only while all the others are ready
     Restart(restart::Args),
-    /// Copy one committed cut of a running cluster to a directory
+    /// Copy one committed cut of a running cluster to a directory or to S3
     Backup(backup::BackupArgs),
-    /// Load a backup into a running cluster that has no keys
+    /// Load a backup, or any moment of an archive, into a running cluster that has no keys
     Restore(backup::RestoreArgs),
+    /// Print the changes that an archive holds, as lines of JSON
+    Changes(changes::Args),
     /// Copy a running Redis or Redis Cluster into a running cluster, and verify the copy
     Import(import::Args),
     /// Start a stopped cluster from an old copy of its store, and lose all that came after
@@ -93,6 +96,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Restart(args) => restart::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
+        Command::Changes(args) => changes::run(args),
         Command::Import(args) => import::run(args),
         Command::Rewind(args) => rewind::run(args),
         Command::Accept(what) => accept::run(what),

@@ -9,77 +9,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use common::{
-    Client, Cluster, Running, Signal, SmallDisk, eventually, key_on, signal, stat_field, wait_for,
+    ACCOUNTS, Client, Cluster, Minio, Running, Signal, SmallDisk, Trades, audit, eventually,
+    key_on, signal, stat_field, wait_for,
 };
 use redis::{RedisResult, Value};
 use rustix::fs::{CWD, FileType, Mode, OFlags, fcntl_setfl, mknodat, open};
 use tidemark_node::admin::Admin;
-
-const TRADERS: usize = 4;
-/// Each trader's session goes round this many accounts, which lie on all the shards.
-const ACCOUNTS: usize = 24;
-
-/// Sessions that pass a coin round a ring of accounts: a debit here, then a credit there. Each
-/// account counts both, and appends every debit to a list, since a list shows a replay done twice.
-struct Trades {
-    is_over: Arc<AtomicBool>,
-    threads: Vec<JoinHandle<RedisResult<()>>>,
-}
-
-impl Trades {
-    /// Returns once every trader has been round once, and that is committed.
-    fn start(cluster: &Cluster) -> Trades {
-        let is_over = Arc::new(AtomicBool::new(false));
-        let start = |trader| {
-            let (mut client, is_over) = (cluster.connect(), is_over.clone());
-            go_round(&mut client, trader).unwrap();
-            client.commit();
-            thread::spawn(move || {
-                while !is_over.load(Relaxed) {
-                    go_round(&mut client, trader)?;
-                }
-                Ok(())
-            })
-        };
-        Trades { threads: (0..TRADERS).map(start).collect(), is_over }
-    }
-
-    fn finish(self) -> RedisResult<()> {
-        self.is_over.store(true, Relaxed);
-        self.threads.into_iter().try_for_each(|thread| thread.join().unwrap())
-    }
-}
-
-fn go_round(client: &mut Client, trader: usize) -> RedisResult<()> {
-    let mut pipe = redis::pipe();
-    for account in 0..ACCOUNTS {
-        pipe.rpush(format!("debits:{trader}:{account}"), "coin");
-        pipe.incr(format!("credits:{trader}:{}", (account + 1) % ACCOUNTS), 1);
-    }
-    pipe.exec(&mut client.0)
-}
-
-/// Checks that what remains of each session is an exact prefix, so that no credit lacks its debit.
-/// Returns how many whole rounds the slowest has made.
-fn audit(cluster: &Cluster) -> u64 {
-    let mut client = cluster.connect();
-    let mut count = |command: String| client.call::<Option<u64>>(&command).unwrap().unwrap_or(0);
-    let rounds = (0..TRADERS).map(|trader| {
-        let steps = (0..ACCOUNTS).flat_map(|account| {
-            let next = (account + 1) % ACCOUNTS;
-            [format!("LLEN debits:{trader}:{account}"), format!("GET credits:{trader}:{next}")]
-        });
-        let counts: Vec<u64> = steps.map(&mut count).collect();
-        let (first, last) = (counts[0], counts[counts.len() - 1]);
-        assert!(counts.is_sorted_by(|a, b| a >= b) && first - last <= 1, "no prefix: {counts:?}");
-        last
-    });
-    rounds.min().unwrap()
-}
 
 /// Enough data that a backup at a low rate spans many versions.
 fn add_ballast(cluster: &Cluster) {
@@ -432,9 +371,8 @@ fn a_restore_that_is_replaced_before_its_last_step_does_not_report_success() {
     let target = Cluster::up("--shards 1 --workers 1");
     let config = tidemark_node::up::open(&target.dir()).unwrap();
     let overtake = |_, _| succeed(&target, "restore", &other);
-    let manifest = tidemark_node::backup::Manifest::verify(&empty).unwrap();
-    let refusal =
-        tidemark_node::backup::restore(&config, (&empty, &manifest), overtake).unwrap_err();
+    let backup = tidemark_node::backup::Source::backup(&empty).unwrap();
+    let refusal = tidemark_node::backup::restore(&config, &backup, overtake).unwrap_err();
     assert!(refusal.to_string().contains("another restore"), "{refusal}");
     assert_eq!(target.connect().call::<Vec<String>>("KEYS *").unwrap(), ["only"]);
 }
@@ -455,8 +393,8 @@ fn a_cluster_that_a_restore_has_closed_still_names_a_full_disk() {
         });
         disk.empty();
     };
-    let manifest = tidemark_node::backup::Manifest::verify(&empty).unwrap();
-    tidemark_node::backup::restore(&config, (&empty, &manifest), fill).unwrap();
+    let backup = tidemark_node::backup::Source::backup(&empty).unwrap();
+    tidemark_node::backup::restore(&config, &backup, fill).unwrap();
 }
 
 #[test]
@@ -649,4 +587,28 @@ fn every_chain_in_a_backup_is_whole_or_paid_back_on_any_number_of_shards() {
         }
     }
     panic!("too few backups caught a chain part way");
+}
+
+#[test]
+fn a_backup_goes_to_s3_and_comes_back_and_a_refusal_shows_no_credentials() {
+    let Some(minio) = Minio::start() else { return };
+    let [mut source, mut target] = ["--shards 3", "--shards 2"].map(Cluster::up);
+    (source.variables, target.variables) = (minio.variables(), minio.variables());
+    let (url, large) = (PathBuf::from(format!("{}/monday", Minio::URL)), "x".repeat(20 << 20));
+    // It is sent and fetched in two parts.
+    redis::cmd("SET").arg("large").arg(&large).exec(&mut source.connect().0).unwrap();
+    let trades = Trades::start(&source);
+    assert!(spawn(&target, "restore", &url).refusal().contains("holds no backup"));
+    succeed(&source, "backup --rate 1GiB", &url);
+    trades.finish().unwrap();
+    assert!(spawn(&source, "backup", &url).refusal().contains("s3://game/monday/ is not empty"));
+    succeed(&target, "restore", &url);
+    assert!(audit(&target) >= 1);
+    assert!(target.connect().call::<String>("GET large").unwrap() == large);
+
+    target.variables.push(("AWS_SECRET_ACCESS_KEY", "a-wrong-secret".into()));
+    target.variables.push(("TIDEMARK_LOG", "trace".into()));
+    let refusal = spawn(&target, "restore", &url).refusal();
+    assert!(refusal.contains("SignatureDoesNotMatch"), "{refusal}");
+    assert!(!refusal.contains("a-wrong-secret") && !refusal.contains(Minio::KEY_ID), "{refusal}");
 }

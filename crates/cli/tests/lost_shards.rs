@@ -7,7 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use common::*;
 use tidemark_dpr::ShardId;
-use tidemark_node::backup::{Manifest, restore_shards};
+use tidemark_node::backup::{Source, restore_shards};
 use tidemark_node::up;
 
 const SHARDS: usize = 4;
@@ -101,11 +101,11 @@ fn a_restore_of_other_shards_does_not_open_the_cluster_on_an_unfinished_one() {
     count_by_chain(&cluster);
     let old = cluster.scratch().join("old").display().to_string();
     run(&cluster, &format!("backup {old}")).unwrap();
-    let (config, manifest) =
-        (up::open(&cluster.dir()).unwrap(), Manifest::verify(old.as_ref()).unwrap());
+    let (config, backup) =
+        (up::open(&cluster.dir()).unwrap(), Source::backup(old.as_ref()).unwrap());
     // It empties both shards, and dies once it has written the first.
     let (both, die) = ([ShardId(0), ShardId(1)], |_, _| resume_unwind(Box::new(())));
-    let attempt = || restore_shards(&config, (old.as_ref(), &manifest), &both, die);
+    let attempt = || restore_shards(&config, &backup, &both, die);
     catch_unwind(AssertUnwindSafe(attempt)).unwrap_err();
     let assert_refused = |cluster: &Cluster, flag: &str| {
         eventually("a cluster that is closed, and otherwise sound", || {
@@ -134,10 +134,10 @@ fn a_shard_that_has_lost_all_three_copies_is_restored_from_a_backup_and_the_othe
     let unconfirmed = run(&cluster, &format!("restore {old} --shards 0")).unwrap_err();
     assert!(unconfirmed.contains("though clients were told"), "{unconfirmed}");
     // The first attempt dies once it has written, and the cluster stays closed.
-    let (config, manifest) =
-        (up::open(&cluster.dir()).unwrap(), Manifest::verify(old.as_ref()).unwrap());
+    let (config, backup) =
+        (up::open(&cluster.dir()).unwrap(), Source::backup(old.as_ref()).unwrap());
     let die = |_, _| resume_unwind(Box::new(()));
-    let attempt = || restore_shards(&config, (old.as_ref(), &manifest), &[ShardId(0)], die);
+    let attempt = || restore_shards(&config, &backup, &[ShardId(0)], die);
     catch_unwind(AssertUnwindSafe(attempt)).unwrap_err();
     eventually("the advice", || {
         cluster.status().0["problems"].to_string().contains("same --shards")

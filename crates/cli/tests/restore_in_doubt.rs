@@ -10,7 +10,7 @@ use std::thread;
 use common::*;
 use tidemark_dpr::{NodeId, ShardId};
 use tidemark_node::Role;
-use tidemark_node::backup::{Manifest, restore_shards};
+use tidemark_node::backup::{Source, restore_shards};
 
 /// A listener's greeting, verdict and proof.
 const HANDSHAKE_BYTES: u64 = 48 + 1 + 32;
@@ -47,9 +47,9 @@ fn a_restore_that_has_opened_the_cluster_does_not_ask_to_be_run_again() {
     thread::spawn(move || forward(&listener, coordinator));
     cluster.machines.insert(NodeId(1), proxy);
 
-    let manifest = Manifest::verify(&dir).unwrap();
+    let backup = Source::backup(&dir).unwrap();
     let lose_answers = |_, _| PASSED_BYTES.store(HANDSHAKE_BYTES, Ordering::SeqCst);
-    let restored = restore_shards(&cluster, (&dir, &manifest), &[ShardId(0)], lose_answers);
+    let restored = restore_shards(&cluster, &backup, &[ShardId(0)], lose_answers);
     fleet.wait_until_healthy();
     assert_eq!(restored.map_err(|error| error.to_string()), Ok(0));
 }

@@ -365,6 +365,10 @@ impl Store {
         self.entries().map(|(database, entry)| ExportedKey::new(database, entry))
     }
 
+    pub(crate) fn into_keyspace(self) -> Keyspace {
+        self.keyspace
+    }
+
     fn entries(&self) -> impl Iterator<Item = (Database, &Entry)> {
         let databases = self.keyspace.databases();
         databases.flat_map(|(database, table, _)| table.iter().map(move |entry| (database, entry)))

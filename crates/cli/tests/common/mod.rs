@@ -13,7 +13,9 @@ mod disk;
 mod etcd;
 mod fleet;
 mod load;
+mod minio;
 mod running;
+mod trades;
 
 use std::cell::Cell;
 use std::ffi::OsStr;
@@ -28,11 +30,13 @@ pub use disk::SmallDisk;
 pub use etcd::Etcd;
 pub use fleet::Fleet;
 pub use load::{Client, Load, key_on};
+pub use minio::Minio;
 pub use running::Running;
 pub use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 use tidemark_gateway::WORKER_PORT_SHIFT;
+pub use trades::{ACCOUNTS, Trades, audit};
 
 /// How long anything may take before a test calls it stuck. It is no speed target.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -175,11 +179,14 @@ pub struct Cluster {
     running: Option<Running>,
     pub ports: Ports,
     scratch: TempDir,
+    /// For the environment of its commands.
+    pub variables: Vec<(&'static str, String)>,
 }
 
 impl Cluster {
     pub fn stopped() -> Cluster {
-        Cluster { running: None, ports: Ports::reserve(), scratch: tempfile::tempdir().unwrap() }
+        let (ports, scratch) = (Ports::reserve(), tempfile::tempdir().unwrap());
+        Cluster { running: None, ports, scratch, variables: Vec::new() }
     }
 
     /// `flags` are split at spaces. Returns once it is ready.
@@ -210,7 +217,7 @@ impl Cluster {
     /// A subcommand with this cluster's `--dir`.
     pub fn command(&self, words: &str) -> Command {
         let mut command = tidemark(words.split_whitespace());
-        command.arg("--dir").arg(self.dir());
+        command.arg("--dir").arg(self.dir()).envs(self.variables.clone());
         command
     }
 

@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use super::BackupError;
 
 const FORMAT: u32 = 1;
-const MANIFEST: &str = "manifest.json";
+pub(super) const MANIFEST: &str = "manifest.json";
 pub(super) const CHUNK: Version = Version(0);
 
 /// An unknown field is refused, since it may be an optional one whose name is damaged.
@@ -53,8 +53,12 @@ pub struct Entry {
     checksum: u64,
 }
 
+pub(super) fn shard_name(shard: ShardId) -> String {
+    format!("shard-{shard}")
+}
+
 fn shard_path(dir: &Path, shard: ShardId) -> PathBuf {
-    dir.join(format!("shard-{shard}"))
+    dir.join(shard_name(shard))
 }
 
 /// A backup holds every key, so only its owner may read it.

@@ -1,10 +1,11 @@
-//! Backups: one committed cut of a running cluster, in a directory.
+//! Backups: one committed cut of a running cluster, in a directory or on S3.
 //!
 //! [`take()`] asks each shard's owner for a fuzzy snapshot, and for every version that it seals from
 //! then on. Once all snapshots have ended, any announced cut at or past their ends will do: the
 //! chunks and the versions up to that cut give exactly its state, and a cut has no orphans.
 //!
-//! [`restore()`] rebuilds each shard in its own memory and sends each key, as effects, to the shard
+//! [`restore()`] takes a backup, or a cut of an archive. It
+//! rebuilds each shard in its own memory and sends each key, as effects, to the shard
 //! that is to hold it. So the new cluster may have any number of shards, nodes and copies. It is
 //! closed to everyone else from before the first write until after the last is committed.
 //!
@@ -17,20 +18,24 @@ mod chains;
 mod code;
 mod files;
 mod net;
+mod remote;
 mod restore;
 mod shards;
+mod source;
 mod take;
 mod target;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
+use tidemark_archive::{ArchiveError, Url};
 use tidemark_dpr::ShardId;
 
 pub use self::files::Manifest;
 pub use self::restore::restore;
 pub use self::shards::{lost_shards, restore_shards, share_code, start_empty};
-pub use self::take::take;
+pub use self::source::Source;
+pub use self::take::{take, take_to};
 
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
@@ -40,6 +45,12 @@ pub enum BackupError {
     DirectoryInUse(PathBuf),
     #[error("{0} has no manifest, so it is not a finished backup")]
     Unfinished(PathBuf),
+    #[error("{0} holds no backup, and no archived cut")]
+    Nothing(Url),
+    #[error("{0} is not an archive, so it takes no --at")]
+    NoArchive(Url),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
     #[error("{path} is damaged: {why}; use another backup")]
     Damaged { path: PathBuf, why: String },
     #[error("the cluster is not serving: {0}; see `tidemark status`")]

@@ -5,21 +5,19 @@
 //! and drops it only after that commit. Meanwhile workers serve this restore alone. If it dies the
 //! record stays, and the next restore takes its place and deletes what it wrote.
 
-use std::path::Path;
-
 use tidemark_dpr::ShardId;
 use tidemark_proto::RestoreId;
 
 use super::code::Code;
 use super::target::{Stop, Target};
-use super::{BackupError, Manifest};
+use super::{BackupError, Source};
 use crate::Cluster;
 
-/// Loads the [verified](Manifest::verify) backup in `dir` into a cluster that has no keys. Returns how many keys it held, once
-/// all are committed. `progress` hears how many of the backup's shards are done, and of how many.
+/// Loads `source` into a cluster that has no keys. Returns how many keys it held, once
+/// all are committed. `progress` hears how many of its shards are done, and of how many.
 pub fn restore(
     cluster: &Cluster,
-    (dir, manifest): (&Path, &Manifest),
+    source: &Source,
     mut progress: impl FnMut(usize, usize),
 ) -> Result<usize, BackupError> {
     let lost = super::shards::status(cluster).map_or(Vec::new(), |it| super::lost_shards(&it));
@@ -35,25 +33,27 @@ pub fn restore(
     if visitor.restore().is_none() && !visitor.is_empty().map_err(not_serving)? {
         return Err(BackupError::ClusterInUse);
     }
+    let was_open = visitor.restore().is_none();
     drop(visitor);
     let (mut target, mut keys) = (Target::connect(cluster, Some(RestoreId(rand::random())))?, 0);
     if !target.claim().map_err(BackupError::partial)? {
         return Err(BackupError::ClusterInUse);
     }
     let (mut chains, mut code) = (Vec::new(), Code::default());
-    for shard in ShardId::all(manifest.shards.len()) {
-        let (mut store, receipts) = manifest.load(dir, shard).map_err(BackupError::partial)?;
+    let loaded = source.load_each(ShardId::all(source.shards()), |mut store, receipts| {
         chains.push(receipts);
         code.add_from(&mut store).map_err(BackupError::partial)?;
-        keys += store.len();
-        store
-            .export()
-            .filter(|key| !key.database().is_internal())
-            .try_for_each(|key| target.write(key))
-            .and_then(|()| target.flush())
-            .map_err(BackupError::partial)?;
-        progress(shard.index() + 1, manifest.shards.len());
+        keys += target.write_keys(&store, |_| true).map_err(BackupError::partial)?;
+        progress(chains.len(), source.shards());
+        Ok(())
+    });
+    // An archive is read only once, so its damage shows late. The cluster is left as it was found.
+    if let Err(BackupError::Archive(why)) = &loaded
+        && (!was_open || target.give_up().is_err())
+    {
+        return Err(BackupError::partial(why));
     }
+    loaded?;
     code.restore(&mut target).map_err(BackupError::partial)?;
     super::chains::settle(&chains, &mut target).map_err(BackupError::partial)?;
     target.finish()?;

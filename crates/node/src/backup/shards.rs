@@ -6,7 +6,6 @@
 //! for at least the same shards.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tidemark_command::{SLOTS, shard_of};
@@ -15,7 +14,7 @@ use tidemark_proto::{ClusterStatus, RestoreId, RestoreStep, Risk};
 
 use super::code::Code;
 use super::target::{Stop, Target};
-use super::{BackupError, Manifest};
+use super::{BackupError, Source};
 use crate::Cluster;
 use crate::admin::{Admin, runs};
 
@@ -94,7 +93,7 @@ fn give_code(
 /// Returns how many those were. `progress` hears how many of its files are done, and of how many.
 pub fn restore_shards(
     cluster: &Cluster,
-    (dir, manifest): (&Path, &Manifest),
+    source: &Source,
     shards: &[ShardId],
     mut progress: impl FnMut(usize, usize),
 ) -> Result<usize, BackupError> {
@@ -106,11 +105,12 @@ pub fn restore_shards(
     let chosen: BTreeSet<_> = shards.iter().copied().collect();
     let is_wanted = |slot| chosen.contains(&shard_of(slot, count));
     let slots = (0..SLOTS as u16).filter(|&slot| is_wanted(slot));
-    let files: BTreeSet<_> = slots.map(|slot| shard_of(slot, manifest.shards.len())).collect();
-    if let Some(&shard) = manifest.left_out.iter().find(|it| files.contains(it)) {
+    let files: BTreeSet<_> = slots.map(|slot| shard_of(slot, source.shards())).collect();
+    if let Some(&shard) = source.left_out().iter().find(|it| files.contains(it)) {
         return Err(BackupError::LeftOut(shard));
     }
     // The cluster is not closed for what could not finish.
+    files.iter().try_for_each(|&file| source.verify(file))?;
     let is_stuck =
         |shard: &ShardId| !status.shards[shard.index()].serves() && !lost.contains(shard);
     let stuck: Vec<_> = shards.iter().copied().filter(is_stuck).collect();
@@ -127,19 +127,18 @@ pub fn restore_shards(
     target.step(RestoreStep::CloseFor(in_order)).map_err(BackupError::partial)?;
     give_up(cluster, shards).map_err(BackupError::partial)?;
     target.empty(shards).map_err(BackupError::partial)?;
-    let (mut keys, mut code) = (0, Code::default());
-    for (&file, done) in files.iter().zip(1..) {
-        let (mut store, _) = manifest.load(dir, file).map_err(BackupError::partial)?;
+    let (mut keys, mut done, mut code) = (0, 0, Code::default());
+    let loaded = source.load_each(files.iter().copied(), |mut store, _| {
         code.add_from(&mut store).map_err(BackupError::partial)?;
-        for key in store.export() {
-            if !key.database().is_internal() && is_wanted(key.slot()) {
-                keys += 1;
-                target.write(key).map_err(BackupError::partial)?;
-            }
-        }
-        target.flush().map_err(BackupError::partial)?;
+        keys += target.write_keys(&store, is_wanted).map_err(BackupError::partial)?;
+        done += 1;
         progress(done, files.len());
+        Ok(())
+    });
+    if let Err(BackupError::Archive(why)) = loaded {
+        return Err(BackupError::partial(why));
     }
+    loaded?;
     let given = match chosen.len() == count {
         true => code.restore(&mut target),
         false => give_code(&mut target, code, shards, &lost),

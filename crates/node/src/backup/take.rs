@@ -9,12 +9,14 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
+use tidemark_archive::{Bucket, Url};
 use tidemark_dpr::{Cut, Epoch, ShardId, Version, WorldLine};
 use tidemark_proto::{BackupAsk, BackupPart, Link};
 
 use super::BackupError::{self, GivenUp, Interrupted};
 use super::files::{CHUNK, Manifest, ShardFile, claim_directory, make_empty_directory};
 use super::net::{Arrival, IDLE_WAIT, Net, TIMEOUT, UNCONFIRMED};
+use super::remote;
 use crate::Cluster;
 
 /// At the whole backup, and at one shard while it stays in the same hands.
@@ -31,6 +33,23 @@ const MAX_EXCESS_BLOCK_BYTES: usize = 16 << 20;
 const STEPS_WHEN_LATE: u8 = 32;
 const NO_ANSWER: &str = "a worker has stopped answering";
 const HUNG_UP: &str = "a worker died, or cut off a backup that fell behind its writes";
+
+/// Like [`take`], to a directory or to S3. For S3, `progress` then counts the shards again as they are sent.
+pub fn take_to(
+    cluster: &Cluster,
+    url: &Url,
+    left_out: &[ShardId],
+    bytes_per_s: u64,
+    mut progress: impl FnMut(usize, usize),
+) -> Result<Manifest, BackupError> {
+    if let Url::Directory(dir) = url {
+        return take(cluster, dir, left_out, bytes_per_s, progress);
+    }
+    let (bucket, dir) = (Bucket::open(url)?, remote::temporary_directory()?);
+    remote::require_empty(&bucket)?;
+    let manifest = take(cluster, dir.path(), left_out, bytes_per_s, &mut progress)?;
+    remote::upload(dir.path(), &manifest, &bucket, progress).map(|()| manifest)
+}
 
 /// Writes a backup to `dir`, which must be empty. Each worker's snapshots are read at no more than
 /// `bytes_per_s`, unless the writes outrun that. `progress` hears how many shards' snapshots have ended, and of how many.

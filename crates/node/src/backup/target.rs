@@ -11,7 +11,7 @@ use tidemark_command::reply::{Item, Malformed, Reader};
 use tidemark_command::{Database, Reply, encode_command, shard_of};
 use tidemark_dpr::{ChainNumber, NodeId, Session, SessionId, ShardId, Time, WallTime};
 use tidemark_proto::{Restore, RestoreId, RestoreStep, Trust, View};
-use tidemark_store::ExportedKey;
+use tidemark_store::{ExportedKey, Store};
 use tidemark_worker::import::{Piece, encode_step};
 
 use super::BackupError;
@@ -98,6 +98,13 @@ impl Target {
         self.step(RestoreStep::Open).map_err(|stop| BackupError::MayBeOpen(stop.to_string()))
     }
 
+    /// Deletes what was written, and opens the cluster.
+    pub fn give_up(&mut self) -> Result<(), Stop> {
+        self.empty(&self.all_shards())?;
+        self.commit()?;
+        self.step(RestoreStep::Open)
+    }
+
     /// Returns once the view shows the step, so it is durable.
     pub fn step(&mut self, step: RestoreStep) -> Result<(), Stop> {
         let id = self.id.expect("only a restore takes steps");
@@ -178,8 +185,22 @@ impl Target {
         }
     }
 
-    /// Takes a key of one of the backup's shards.
-    pub fn write(&mut self, mut key: ExportedKey) -> Result<(), Stop> {
+    /// Sends the clients' keys of one of the backup's shards, in the slots that are wanted. Returns how many.
+    pub fn write_keys(
+        &mut self,
+        store: &Store,
+        is_wanted: impl Fn(u16) -> bool,
+    ) -> Result<usize, Stop> {
+        let mut count = 0;
+        for key in store.export().filter(|it| !it.database().is_internal() && is_wanted(it.slot()))
+        {
+            self.write(key)?;
+            count += 1;
+        }
+        self.flush().map(|()| count)
+    }
+
+    fn write(&mut self, mut key: ExportedKey) -> Result<(), Stop> {
         let shard = shard_of(key.slot(), self.shards);
         let mut is_written = false;
         while !is_written {
@@ -193,7 +214,7 @@ impl Target {
         Ok(())
     }
 
-    pub fn flush(&mut self) -> Result<(), Stop> {
+    fn flush(&mut self) -> Result<(), Stop> {
         while let Some((shard, batch)) = self.batches.pop_first() {
             self.send(shard, &batch)?;
         }

@@ -7,7 +7,7 @@ use tidemark_dpr::{ChainNumber, Position, Receipts};
 use tidemark_log::{Footprint, LoadError, Recent, Replica};
 use tidemark_store::{Loader, ParallelLoader, Store};
 
-use crate::payload::unpack;
+use crate::payload::apply;
 
 /// More loads than this at once mean a restart, in which the node's other workers fill the cores too.
 /// Threads then only cost time and memory (journal/306-loading-in-parts.md).
@@ -101,16 +101,6 @@ impl Recovered {
         self.footprint = Footprint { omitted_bytes, ..footprint };
         self.log_effects = (self.store.loaded_effects(log_share) as f64 * share) as u64;
     }
-}
-
-fn apply<E: ToString>(
-    payload: &[u8],
-    receipts: &mut Receipts,
-    apply_effects: impl FnOnce(&[u8]) -> Result<(), E>,
-) -> Result<(), String> {
-    let (effects, entries) = unpack(payload).ok_or("a payload is cut short")?;
-    apply_effects(effects).map_err(|error| error.to_string())?;
-    receipts.apply(entries).map_err(|error| error.to_string())
 }
 
 /// Loads `position` from the start, unless a follower has `finished` doing so.

@@ -1,0 +1,114 @@
+//! Finding entries by time. Times and `since` never go back, so each search is binary.
+//!
+//! A search steps over entries that are lost or damaged, unless one of them might be its answer.
+
+use std::ops::Range;
+
+use tidemark_dpr::WallTime;
+
+use crate::error::Result;
+use crate::{ArchiveError, Body, Entry, Index};
+
+impl Index {
+    /// From the first entry to the last.
+    pub(super) fn numbers(&self) -> Result<Range<u64>> {
+        let ends = self.first()?.zip(self.last()?).map(|(first, last)| first..last + 1);
+        ends.ok_or_else(|| ArchiveError::NoCut(self.bucket().url().clone()))
+    }
+
+    pub(super) fn require(&self, number: u64) -> Result<Entry> {
+        self.get(number)?.ok_or_else(|| self.missing(number))
+    }
+
+    /// The last cut at or before a time that is in no gap.
+    pub(super) fn cut_at(&self, time: WallTime, numbers: &Range<u64>) -> Result<Entry> {
+        let Some(cut) = self.last_cut_where(numbers, |it| it.time <= time)? else {
+            return Err(self.too_old(numbers)?);
+        };
+        if cut.time < time && numbers.contains(&(cut.number + 1)) {
+            let next =
+                self.require(cut.number + 1).map_err(|why| self.unsure(&cut, why, numbers))?;
+            if let Body::Gap { why } = next.body {
+                return Err(self.gap(&cut, why, numbers.end)?);
+            }
+        }
+        Ok(cut)
+    }
+
+    /// The last cut whose number is no higher.
+    pub(super) fn cut_up_to(&self, number: u64, numbers: &Range<u64>) -> Result<Entry> {
+        for number in (numbers.start..=number).rev() {
+            match self.require(number) {
+                Ok(entry) if entry.cut().is_some() => return Ok(entry),
+                Ok(_) => {}
+                Err(why) => {
+                    let before = self.last_cut_where(&(numbers.start..number), |_| true)?;
+                    return Err(match before {
+                        Some(before) => self.unsure(&before, why, numbers),
+                        None => why,
+                    });
+                }
+            }
+        }
+        Err(ArchiveError::NoCut(self.bucket().url().clone()))
+    }
+
+    /// The first cut whose data has not been pruned.
+    pub(super) fn oldest_cut(&self, numbers: &Range<u64>) -> Result<Option<Entry>> {
+        let is_pruned =
+            |entry: &Entry| entry.cut().is_some_and(|it| it.since.max(1) < numbers.start);
+        let pruned = self.last_cut_where(numbers, is_pruned)?;
+        self.first_cut_in(pruned.map_or(numbers.start, |it| it.number + 1)..numbers.end)
+    }
+
+    pub(super) fn too_old(&self, numbers: &Range<u64>) -> Result<ArchiveError> {
+        Ok(match self.oldest_cut(numbers)? {
+            Some(oldest) => ArchiveError::TooOld { oldest: oldest.label() },
+            None if numbers.start > 1 => self.missing(numbers.start - 1),
+            None => ArchiveError::NoCut(self.bucket().url().clone()),
+        })
+    }
+
+    /// For the gap that follows the cut `before`.
+    pub(super) fn gap(&self, before: &Entry, why: String, end: u64) -> Result<ArchiveError> {
+        let after = self.first_cut_in(before.number + 1..end)?.map(|it| it.label());
+        Ok(ArchiveError::Gap { why, before: before.label(), after })
+    }
+
+    /// What follows the cut `before` cannot be read, which leaves a gap too.
+    fn unsure(&self, before: &Entry, why: ArchiveError, numbers: &Range<u64>) -> ArchiveError {
+        match why {
+            ArchiveError::Store { .. } => why,
+            _ => self.gap(before, why.to_string(), numbers.end).unwrap_or(why),
+        }
+    }
+
+    /// `holds` must be true of the cuts up to some number, and false after it.
+    pub(super) fn last_cut_where(
+        &self,
+        numbers: &Range<u64>,
+        holds: impl Fn(&Entry) -> bool,
+    ) -> Result<Option<Entry>> {
+        let (Range { mut start, mut end }, mut found) = (numbers.clone(), None);
+        while start < end {
+            let middle = start.midpoint(end);
+            match self.first_cut_in(middle..end)?.filter(&holds) {
+                Some(cut) => start = found.insert(cut).number + 1,
+                None => end = middle,
+            }
+        }
+        Ok(found)
+    }
+
+    fn first_cut_in(&self, Range { mut start, end }: Range<u64>) -> Result<Option<Entry>> {
+        while start < end {
+            start = match self.get(start) {
+                Ok(Some(entry)) if entry.cut().is_some() => return Ok(Some(entry)),
+                Ok(Some(_)) | Err(ArchiveError::Damaged { .. }) => start + 1,
+                Ok(None) => self.first_from(start + 1)?.unwrap_or(end),
+                Err(error) => return Err(error),
+            };
+        }
+        Ok(None)
+    }
+}
