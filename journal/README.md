@@ -351,6 +351,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 883 | [Every command beside Valkey](883-every-command-beside-valkey.md) |
 | 884 | [The Python and TypeScript libraries beside stock ones](884-the-libraries-beside-stock-ones.md) |
 | 890 | [The failover changes, read by someone else](890-the-failover-read-by-someone-else.md) |
+| 910 | [Commits wait for a late etcd, and leases do not](910-commits-wait-for-etcd.md) |
 | 891 | [The request path's changes, read by someone else](891-the-request-path-read-by-someone-else.md) |
 | 900 | [A thousand machines](900-a-thousand-machines.md) |
 

@@ -40,6 +40,8 @@ pub struct CoordinatorConfig {
     /// How long there must have been no leader before it does without a shared store that fails.
     /// If `None`, it never does.
     pub fall_back_after: Option<Duration>,
+    /// Whether changes wait that long too, for a store that is late. `Knobs` in node/config.rs has the trade.
+    pub waits_for_store: bool,
     /// How long a shard's disks may stall before it is taken out of service, at the price of a
     /// rollback. Until then, and for ever if `None`, requests wait at the bounds.
     pub evict_stalled_after: Option<Duration>,

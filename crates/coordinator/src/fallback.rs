@@ -3,9 +3,11 @@
 //! An election of etcd's takes seconds, and a member that votes with an old disk can leave all of it hung, or split in
 //! two. But the witnesses' rules trust no store. To them, one in a coordinator's own memory is only an old one. So:
 //!
-//! - A leader whose swap is [late](crate::timing), or fails, makes it in memory instead, and leads on.
-//! - So does a standby that suspects the leader. It needs most witnesses to have run since they accepted a record, and
-//!   then no disk that has gone back can matter.
+//! - A leader whose swap is [late](crate::timing), or fails, makes it in memory instead, and goes on granting leases.
+//! - But only the real store can show that every disk has gone back. So the leader *withholds* any change that it lacks,
+//!   until it is *waived*: it has been away for ten seconds, or is [too slow](crate::store_timing). No lease shortens that.
+//! - A standby that suspects a leader which had waived the store takes it in memory too. It needs most witnesses to have
+//!   run since they accepted a record, and then no disk that has gone back can matter.
 //! - If most coordinators or nodes have [known no leader](crate::leaderless) for a while, one whose store fails takes
 //!   the store in memory too, with the usual witnesses.
 //! - But if every witness has restarted, all their disks may be from one snapshot, and only the real
@@ -14,7 +16,8 @@
 //! - While it leads so, it keeps trying to write its record to the real store, and goes back once that is
 //!   [quick](crate::store_timing). It steps down, with nothing written, if that store has a successor's record or
 //!   [shows commits](crate::disputes) that its own lacks. `models/lagging_store.py` searches these rules.
-//! - Workers that are stopping are asked to stay until it leads, so that all they answered commits.
+//! - Workers that are stopping are asked to stay until it leads, so that all they answered commits. A leader that is
+//!   stopping writes the real store once more.
 //!
 //! With one copy, an operator may let one witness go on alone, and then only the store shows that its
 //! disk has gone back. So such a cluster does this only for a stop, and only while it has three.
@@ -43,6 +46,9 @@ const STOP_LASTS: Duration = Duration::from_secs(3);
 /// Stopping workers are kept for this many timeouts at most, which allows for a claim that expires.
 const TIMEOUTS_FOR_A_STOP: u32 = 3;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
+const PROBE_WHILE_AWAITED_EVERY: Duration = Duration::from_millis(100);
+/// A supervisor kills a coordinator that takes four seconds to stop.
+const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A store that is only late is no problem for an operator until it has been left for this long.
 const NOTABLE_ABSENCE: Duration = Duration::from_secs(1);
 /// How often a standby reads all of the store, so that one in memory would name the present witnesses.
@@ -62,6 +68,13 @@ pub(super) struct Fallback {
     /// `None` if it never does without the store.
     timeout: Option<Duration>,
     is_only_for_stops: bool,
+    waits_for_store: bool,
+    /// Whether changes may be announced that the real store lacks. A standby has that from the leader.
+    is_waived: bool,
+    /// Whether the real store lacks one.
+    is_behind: bool,
+    /// When a stopping leader gives up its last write.
+    last_write_by: Option<Time>,
     /// Since when, and until when, workers have been stopping with no leader.
     stop: Option<(Time, Time)>,
     /// When the real store last answered.
@@ -107,6 +120,7 @@ impl Fallback {
         Fallback {
             timeout,
             is_only_for_stops,
+            waits_for_store: config.waits_for_store && !planted("announce what a late store lacks"),
             led_at,
             switched_at,
             answered_at,
@@ -133,14 +147,42 @@ impl Fallback {
         self.late_since.map(|since| now - since)
     }
 
-    /// Whether the real store may be about to catch up.
-    pub fn may_soon_end(&self, now: Time) -> bool {
-        self.late_for(now).is_some_and(|it| it < NOTABLE_ABSENCE)
+    pub fn is_waived(&self) -> bool {
+        self.is_waived || !self.waits_for_store
+    }
+
+    /// Whether the leader must announce nothing yet.
+    pub fn withholds(&self) -> bool {
+        self.is_behind && !self.is_waived()
+    }
+
+    /// For a leader. A waiver lasts until it goes back to the real store.
+    pub fn review_waiver(&mut self, now: Time, is_too_slow: bool) {
+        let is_due = |it| is_too_slow || self.is_long(it);
+        self.is_waived =
+            self.is_active() && (self.is_waived || self.late_for(now).is_none_or(is_due));
+    }
+
+    /// For a standby, with each of the leader's heartbeats.
+    pub fn follow_waiver(&mut self, is_waived: bool) {
+        self.is_waived = is_waived;
+    }
+
+    /// Whether a leader that is ready to exit should stay for the real store.
+    pub fn awaits_last_write(&mut self, now: Time) -> bool {
+        if !self.is_behind || planted("a stop leaves the store behind") {
+            return false;
+        }
+        if self.last_write_by.is_none() {
+            let timeout = if self.do_reads_fail() { NOTABLE_ABSENCE } else { LAST_WRITE_TIMEOUT };
+            (self.last_write_by, self.probe_at) = (Some(now + timeout), now);
+        }
+        Some(now) < self.last_write_by
     }
 
     /// What is wrong with the real store, while the one in memory is in use.
     pub fn problem(&self, now: Time) -> Option<String> {
-        if !self.is_active() || self.may_soon_end(now) {
+        if !self.is_active() || self.late_for(now).is_some_and(|it| it < NOTABLE_ABSENCE) {
             return None;
         }
         let reason = match &self.failure {
@@ -150,8 +192,13 @@ impl Fallback {
         Some(format!("the coordinator's store is not working: {reason}"))
     }
 
-    pub fn do_reads_fail(&self) -> bool {
+    fn do_reads_fail(&self) -> bool {
         self.is_active() && matches!(self.failure, Some((_, _, false)))
+    }
+
+    /// Whether the fault may be in the path to the real store. One that only takes no writes would take no standby's.
+    pub fn may_be_out_of_reach(&self) -> bool {
+        self.do_reads_fail() || (self.withholds() && self.failure.is_none())
     }
 
     pub fn has_answered_lately(&self, now: Time) -> bool {
@@ -255,6 +302,7 @@ impl Fallback {
     /// It begins with what the real store last gave, since that may have been rewound.
     pub fn enter(&mut self, now: Time) {
         (self.memory, self.switched_at) = (Some(self.contents.clone()), now);
+        self.is_waived = true;
     }
 
     /// Gives what the store in memory answers to the request that the real one is late with.
@@ -269,7 +317,9 @@ impl Fallback {
 
     /// Gives the store that was in memory.
     pub fn leave(&mut self, now: Time) -> Option<Contents> {
+        (self.is_behind, self.last_write_by) = (false, None);
         let memory = self.memory.take()?;
+        self.is_waived = false;
         if self.late_since.take().is_none() {
             self.switched_at = now;
         }
@@ -279,7 +329,9 @@ impl Fallback {
 
     /// If it is time, goes back to the real store with a swap that brings it level with the one in memory.
     pub fn poll_return(&mut self, now: Time) -> Option<StoreRequest> {
+        let is_behind = self.is_behind;
         let memory = self.may_return.then(|| self.leave(now))??;
+        self.is_behind = is_behind;
         reached("coordinator: goes back to its store");
         Some(StoreRequest::Swap(self.contents.swap_to(&memory)))
     }
@@ -287,6 +339,7 @@ impl Fallback {
     /// # Panics
     /// Unless it is active.
     pub fn call(&mut self, request: StoreRequest) -> StoreReply {
+        self.is_behind |= matches!(&request, StoreRequest::Swap(it) if !it.puts.is_empty());
         self.memory.as_mut().expect("it is active").call(request)
     }
 
@@ -331,6 +384,7 @@ impl Fallback {
         if let Some((swap, _)) = self.request.take() {
             self.contents.call(swap);
         }
+        self.is_behind = self.memory.as_ref().is_some_and(|it| it.entries != self.contents.entries);
     }
 
     fn note_reply(&mut self, now: Time, reply: &StoreReply) {
@@ -371,7 +425,8 @@ impl Fallback {
     pub fn handle_probe(&mut self, now: Time, reply: StoreReply, slowness: Option<String>) -> Next {
         let is_probe = std::mem::take(&mut self.is_probing);
         if is_probe || matches!(reply, StoreReply::Failed(_)) {
-            self.probe_at = now + PROBE_EVERY;
+            let is_awaited = !self.is_waived() || self.last_write_by.is_some();
+            self.probe_at = now + if is_awaited { PROBE_WHILE_AWAITED_EVERY } else { PROBE_EVERY };
         }
         match (reply, self.memory.as_mut().filter(|_| is_probe)) {
             (StoreReply::Failed(reason), _) => self.note_failure(now, &reason),

@@ -249,6 +249,7 @@ impl Coordinator {
         let mut leader = Leader::new(self.config.clone(), record, witnesses, vigil, now);
         self.last_reports.values().for_each(|last| leader.handle_last_reports(now.time, last));
         self.exchange.all().for_each(|saved| leader.handle_saved_reports(saved));
+        leader.doubt_silent_disks(now.time);
         if self.is_stopping {
             reached("coordinator: leads again, since no successor has");
             leader.resign(now.time);
@@ -306,7 +307,8 @@ impl Coordinator {
             }
             Role::Standby(_) => None,
             Role::Leader(leader) => {
-                leader.note_fallback(now.time, &self.fallback);
+                self.fallback.review_waiver(now.time, self.store_timing.is_too_slow(now.time));
+                leader.note_fallback(now.time, &self.fallback, &mut self.links);
                 leader.tick(now, &self.signs, &mut self.links);
                 if leader.hears_enough() {
                     self.abdications.note_hearing_enough(now.time);

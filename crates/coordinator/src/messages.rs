@@ -175,8 +175,8 @@ impl Coordinator {
                     self.note_colleagues_config(now, is_alone);
                 }
             }
-            (CoordinatorToCoordinator::Leading { lease, is_working, .. }, _) => {
-                self.handle_heartbeat(now, lease, is_working)
+            (CoordinatorToCoordinator::Leading { lease, is_working, is_store_waived, .. }, _) => {
+                self.handle_heartbeat(now, lease, is_working, is_store_waived)
             }
             (CoordinatorToCoordinator::Leaderless(_, node), _) => {
                 self.leaderless.note_colleague(now, node)

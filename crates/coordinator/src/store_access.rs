@@ -59,9 +59,15 @@ impl Coordinator {
         match &self.role {
             _ if !may || planted("keep to a slow store") => None,
             Role::Leader(leader) => {
-                Some((Time::default(), Timing::of(leader.lease()).commit_awaits_store))
+                Some((Time::default(), Timing::of(leader.lease()).swap_awaits_store))
             }
             Role::Standby(_) if planted("never lead without the store") => None,
+            // It would announce the witnesses' record, which may be ahead of the store.
+            Role::Standby(_)
+                if !self.fallback.is_waived() && !planted("a claim passes a late store") =>
+            {
+                None
+            }
             Role::Standby(standby) => {
                 standby.suspects_from().map(|(from, timing)| (from, timing.claim_awaits_store))
             }
@@ -92,6 +98,7 @@ impl Coordinator {
         match (&mut self.role, reply) {
             (Role::Leader(_), StoreReply::Swapped) if planted("announce before it is durable") => {}
             (Role::Leader(leader), StoreReply::Swapped) => {
+                leader.note_fallback(now.time, &self.fallback, &mut self.links);
                 leader.handle_swapped(now.time, &mut self.links);
                 self.fallback.note_leader(now.time);
                 self.has_swapped = true;

@@ -26,7 +26,7 @@ impl Coordinator {
         };
         let is_first_try = self.awaits_successor_until.is_none();
         if let Some(revision) =
-            leader.has_resigned(now).filter(|_| !self.fallback.may_soon_end(now))
+            leader.has_resigned(now).filter(|_| !self.fallback.awaits_last_write(now))
         {
             reached("coordinator: resigns");
             self.colleagues.tell(
@@ -109,12 +109,23 @@ impl Coordinator {
             && (!self.fallback.is_active() || leader.is_confirmed(now));
         let (cluster, lease) = (leader.cluster(), leader.lease());
         self.heartbeat_at = now + Timing::of(lease).heartbeat_every;
-        let heartbeat = CoordinatorToCoordinator::Leading { cluster, lease, is_working };
+        let is_store_waived = self.fallback.is_waived();
+        let heartbeat =
+            CoordinatorToCoordinator::Leading { cluster, lease, is_working, is_store_waived };
         self.colleagues.tell(now, &heartbeat, &mut self.links);
     }
 
-    pub(super) fn handle_heartbeat(&mut self, now: Time, lease: Duration, is_working: bool) {
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        now: Time,
+        lease: Duration,
+        is_working: bool,
+        is_store_waived: bool,
+    ) {
         let Role::Standby(standby) = &mut self.role else { return };
+        if !self.fallback.is_active() {
+            self.fallback.follow_waiver(is_store_waived);
+        }
         if !planted("only the store shows a leader") {
             let (rank, timing) = (standby.rank(now, &self.config), Timing::of(lease));
             let for_setbacks = timing.setback * ((1 << self.setbacks.at(now)) - 1);

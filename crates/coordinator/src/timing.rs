@@ -7,8 +7,8 @@
 //! | --- | --- | --- |
 //! | The leader tells the standbys that it lives, every | 8 ms | 50 ms |
 //! | The standbys of rank 0, 1 and 2 claim after a silence of | 30, 40, 50 ms | 180, 240, 300 ms |
-//! | A claim waits for a shared store | 12 ms | 75 ms |
-//! | A commit waits for it | 50 ms | 300 ms |
+//! | A claim waits for a shared store that has been [waived](crate::fallback) | 12 ms | 75 ms |
+//! | A swap waits for the store, before it is made in memory | 50 ms | 300 ms |
 //! | A lease waits for it | 6 ms | 37 ms |
 //! | The leader looks for failures, every | 5 ms | 25 ms |
 //!
@@ -37,7 +37,7 @@ pub(crate) struct Timing {
     pub heartbeat_every: Duration,
     pub review_every: Duration,
     pub claim_awaits_store: Duration,
-    pub commit_awaits_store: Duration,
+    pub swap_awaits_store: Duration,
     pub lease_awaits_store: Duration,
     silence: Duration,
     silence_per_rank: Duration,
@@ -52,7 +52,7 @@ impl Timing {
             heartbeat_every: lease / 12,
             review_every: (lease / 20).min(MAX_REVIEW_GAP),
             claim_awaits_store: lease / 8,
-            commit_awaits_store: lease / 2,
+            swap_awaits_store: lease / 2,
             lease_awaits_store: lease / 16,
             silence: lease * 3 / 10,
             silence_per_rank: lease / 10,

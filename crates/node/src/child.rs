@@ -251,6 +251,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         is_store_shared: !config.etcd.is_empty(),
         // The witnesses of `up` share a disk, so only the store shows if that has gone back.
         fall_back_after: (!cluster.is_local).then_some(tidemark_coordinator::FALL_BACK_AFTER),
+        waits_for_store: !config.tuning.pass_late_etcd,
         // A node's memory limit is shared evenly by its workers, so its shards must be too.
         balance_above: Some(config.tuning.balance_above.unwrap_or(u64::MAX))
             .filter(|&load| load > 0 && config.tuning.max_memory.is_none()),

@@ -266,6 +266,13 @@ pub struct Knobs {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub no_shared_memory: bool,
+    // With this, commits and failovers do not wait one to two seconds for an election of etcd's. It is off
+    // because etcd then lacks confirmed writes for that time, and cannot show that snapshots of every disk
+    // lack them too (journal/910-commits-wait-for-etcd.md). Turn it on if nodes never start from snapshots.
+    /// With two copies, do without etcd as soon as it is late by half a lease, and not after ten seconds
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub pass_late_etcd: bool,
 }
 
 impl Default for Knobs {
@@ -288,6 +295,7 @@ impl Default for Knobs {
             max_uncommitted_bytes: None,
             gateway_threads: None,
             no_shared_memory: false,
+            pass_late_etcd: false,
         }
     }
 }

@@ -325,8 +325,9 @@ pub enum CoordinatorToCoordinator {
     /// It `is_alone` if its config has no other node.
     Colleague { cluster: ClusterId, address: SocketAddr, is_alone: bool },
     /// The leader's heartbeat to the other coordinators, which says how long its leases are. It `is_working` if
-    /// a swap has succeeded since the last, which their store may not show.
-    Leading { cluster: ClusterId, lease: Duration, is_working: bool },
+    /// a swap has succeeded since the last, which their store may not show. If `is_store_waived`, it announces
+    /// changes that its store lacks.
+    Leading { cluster: ClusterId, lease: Duration, is_working: bool, is_store_waived: bool },
     /// A standby on this node to the others, over and over: it has known no leader for a while.
     Leaderless(ClusterId, NodeId),
     /// A coordinator to the others, over and over: its claim of this term waits for the witnesses'

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A380.
 """A write that is confirmed while etcd is late is lost without a word, if every node is then started from a snapshot.
 
 Promise: P1, and A85's rule that etcd shows the disks to be old.

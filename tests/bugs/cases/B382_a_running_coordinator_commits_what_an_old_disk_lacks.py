@@ -1,4 +1,3 @@
-# Expected to fail: open bug B382.
 """A coordinator that outlives a node's stop commits that node's last reports, though its disk has come back without their blocks.
 
 Promise: as D265. P1, for a wait that is answered only after the disk has gone back.
@@ -43,7 +42,7 @@ etcd.kill()
 etcd.start()
 
 fleet.start(*([0, 1] if CONTROL else [1]))
-outcome = until(lambda: "lacks commits" if "is committed" in str(fleet.shard_problems()) else fleet.healthy(0) and "serves", 60)
+outcome = until(lambda: "lacks commits" if "is committed;" in str(fleet.shard_problems()) else fleet.healthy(0) and "serves", 60)
 need(outcome, f"it neither serves nor names a short log: {fleet.complaints()}")
 told = Client(PORT, address(0))("SESSION", "WAIT", 30_000, token)
-finish(outcome != "serves", f"the cluster {outcome}, and the token is told {told}")
+finish(outcome != "serves" or "kept=16" not in str(told), f"the cluster {outcome}, and the token is told {told}")

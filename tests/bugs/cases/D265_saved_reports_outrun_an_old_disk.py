@@ -41,7 +41,7 @@ if not CONTROL:
     put_back(f"{TMP}/snapshot", f"{fleet.dir}/1")
 
 fleet.start()
-outcome = until(lambda: "lacks commits" if "is committed" in str(fleet.shard_problems()) else fleet.healthy(0) and "serves", 60)
+outcome = until(lambda: "lacks commits" if "is committed;" in str(fleet.shard_problems()) else fleet.healthy(0) and "serves", 60)
 need(outcome, f"it neither serves nor names a short log: {fleet.complaints()}")
 told = Client(PORT, address(0))("SESSION", "WAIT", 30_000, token)
 finish(outcome != "serves", f"the cluster {outcome}, and the token is told {told}")

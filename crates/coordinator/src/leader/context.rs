@@ -19,6 +19,7 @@ use super::failures::Sickness;
 use super::large_cluster::Allowance;
 use super::roster::{Roster, Vigil};
 use super::saved_reports::Saved;
+use super::vouching::Doubts;
 use crate::CoordinatorConfig;
 use crate::domains::Domains;
 use crate::timing::Timing;
@@ -94,6 +95,8 @@ pub(super) struct Context {
     /// The newest change, and since when it has waited for the witnesses. No other is written
     /// meanwhile, so that a change of witnesses is never passed over.
     pub held: Option<(Time, Step)>,
+    /// Whether it also waits for a store that is [late](crate::fallback).
+    pub awaits_store: bool,
     pub allowance: Allowance,
     /// For operators: why this leader ended each of the latest world-lines.
     pub rollback_causes: BTreeMap<WorldLine, String>,
@@ -108,6 +111,7 @@ pub(super) struct Context {
     /// What each worker last said of its followers, and which process said it.
     pub followed: BTreeMap<WorkerId, (Member, Followed)>,
     pub saved: Saved,
+    pub doubts: Doubts,
     pub finder: CutFinder,
     /// When the oldest report that no search has seen arrived.
     pub unsearched_since: Option<Time>,
@@ -140,6 +144,7 @@ impl Context {
             changes: Vec::new(),
             next_revision: Revision(view.revision.0 + 1),
             held: None,
+            awaits_store: false,
             rollback_causes: BTreeMap::new(),
             allowance: Allowance::default(),
             roster: Roster::new(&view, vigil, now),
@@ -150,6 +155,7 @@ impl Context {
             kept: Kept::default(),
             followed: BTreeMap::new(),
             saved: Saved::default(),
+            doubts: Doubts::new(now),
             finder,
             unsearched_since: None,
             highest: view.frontier.cut.highest().next(),

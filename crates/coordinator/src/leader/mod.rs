@@ -46,6 +46,7 @@ mod stops;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod vouching;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -134,14 +135,26 @@ impl Leader {
     }
 
     /// For one that [does without its store](crate::fallback).
-    pub fn note_fallback(&mut self, now: Time, fallback: &Fallback) {
-        let problem = fallback.problem(now);
-        if let (None, Some(problem)) = (&self.notes.store_problem, &problem) {
-            tracing::warn!("{problem}; going on with the witnesses alone");
+    pub fn note_fallback(&mut self, now: Time, fallback: &Fallback, links: &mut Links) {
+        let problem = fallback.problem(now).map(|it| (it, fallback.is_waived()));
+        if let Some((problem, is_waived)) = &problem
+            && self.notes.store_problem.as_ref().is_none_or(|old| old.1 != *is_waived)
+        {
+            let next = if *is_waived {
+                "going on with the witnesses alone"
+            } else {
+                "commits wait for it"
+            };
+            tracing::warn!("{problem}; {next}");
         }
         self.notes.store_problem = problem;
         self.publisher.marks.fewest = fallback.fewest_witnesses();
-        self.surveys.lacks_store = fallback.do_reads_fail();
+        self.surveys.lacks_store = fallback.may_be_out_of_reach();
+        if std::mem::replace(&mut self.cx.awaits_store, fallback.withholds())
+            && !fallback.withholds()
+        {
+            self.release_witnessed(now, links);
+        }
     }
 
     pub fn note_whether_left(&mut self, has_left: bool) {
@@ -190,7 +203,7 @@ impl Leader {
     }
 
     pub fn is_outdone(&self) -> bool {
-        !self.stops.is_resigning() && self.surveys.is_outdone()
+        !self.stops.is_resigning() && self.surveys.is_outdone(&self.cx)
     }
 
     pub fn witnessed_term(&self) -> Term {
@@ -286,6 +299,7 @@ impl Leader {
         self.cx.review_soon();
         self.publisher.marks.handle_join(link, &join);
         self.cx.disks.handle_join(&join, &self.cx.finder);
+        vouching::handle_join(&mut self.cx, now, &join);
         self.cx.roster.join(now, link, join)
     }
 
@@ -321,6 +335,7 @@ impl Leader {
         if cx.view.layout.member(worker) != Some(member) {
             return report.renewal.iter().for_each(|_| links.send(link, &CoordinatorToNode::Noted));
         }
+        vouching::trust(cx, now, worker);
         if let Some(renewal) = report.renewal {
             let request = LeaseRequest { link, holder: member.incarnation, renewal, arrived: now };
             self.publisher.ask_for_lease(cx, now, worker, request, report.revision, links);
@@ -376,6 +391,11 @@ impl Leader {
 
     pub fn handle_last_reports(&mut self, now: Time, last: &LastReports) {
         self.commits.handle_last_reports(&mut self.cx, now, last);
+    }
+
+    /// Call it before any worker joins.
+    pub fn doubt_silent_disks(&mut self, now: Time) {
+        vouching::doubt_the_silent(&mut self.cx, now);
     }
 
     pub fn handle_saved_reports(&mut self, saved: &SavedReports) {
@@ -493,6 +513,7 @@ impl Leader {
         commits.count_connections(cx, links);
         cx.allowance.renew(now);
         self.feeds.send_views(cx, is_flushing, links);
+        vouching::review(cx, now);
         stops::finish_for_stopped_owners(cx, placer, now, rollbacks.is_under_way());
         if !rollbacks.is_under_way() {
             placer.hand_over_released(cx, now);
@@ -553,6 +574,7 @@ impl Leader {
 
     /// The next swap, if one is due. The previous one must have succeeded.
     pub fn poll_swap(&mut self, now: Time) -> Option<Swap> {
+        vouching::note_turn(&mut self.cx, now);
         self.commits.search(&mut self.cx, now);
         self.mirrors.record_streams(&mut self.cx);
         self.publisher.poll_swap(&mut self.cx, now, self.stops.is_resigning())

@@ -329,7 +329,9 @@ impl Publisher {
         if self.backlog.needs_swap() && self.marks.witnessed().is_some() {
             cx.write_within(now, Duration::ZERO);
         }
-        if !self.backlog.knows_newest() && !planted("announce before the store knows") {
+        if (cx.awaits_store || !self.backlog.knows_newest())
+            && !planted("announce before the store knows")
+        {
             return;
         }
         let Some(step) = self.marks.release(cx, now) else { return };

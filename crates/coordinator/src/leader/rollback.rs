@@ -136,6 +136,7 @@ impl Rollbacks {
             Some(failure) => failure,
             None if failed.is_empty() => return false,
             None if is_gathering(cx, now.time)
+                || cx.doubts.is_any_awaited()
                 || saved_reports::are_more_awaited(cx, now.time, &failed)
                 || (now.time - noticed_at < cx.view.settings.lease
                     && may_more_have_failed(cx, now.time, &failed)) =>
@@ -251,6 +252,7 @@ fn roll_back(cx: &mut Context, placer: &mut Placer, now: Now, mut failure: Failu
     let owners = failure.shards.iter().filter(|&&it| saved_reports::end_of(cx, it).is_some());
     let stopped: BTreeSet<_> = owners.map(|&shard| cx.view.layout.owner(shard)).collect();
     cx.finder.roll_back();
+    cx.doubts.handle_rollback();
     cx.heard.iter_mut().for_each(|heard| heard.deps = Deps::default());
     cx.highest = cx.finder.cut().highest().next();
     let cut = if planted("the old cut forgets the part") { cut.rounded_up() } else { cut };

@@ -15,20 +15,16 @@
 //! So whatever the original ran later lies above that cut or in another world-line, and no token is told
 //! that it is committed.
 //!
-//! With one copy, a node may also return on an older disk than the one that its reports speak of. So
-//! the leader waits for that node, and passes over reports of operations that its disk does not vouch for.
+//! With one copy, they wait for their node's disk to [vouch](super::vouching) for them, as any old reports do.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Report, ShardId, Time, Version};
 use tidemark_proto::{Join, SavedReports, ShardReport, WorkerId};
 
 use super::context::Context;
-
-/// How long a new leader waits for a node that alone has its reports, or their blocks.
-const LATE_NODE_TIMEOUT: Duration = Duration::from_secs(10);
+use super::vouching::{self, LATE_NODE_TIMEOUT};
 
 /// Of the processes on record.
 #[derive(Default)]
@@ -46,11 +42,8 @@ impl Saved {
 fn saved_for(cx: &Context, shard: ShardId) -> Option<&SavedReports> {
     let saved = cx.saved.0.get(&cx.view.layout.owner(shard))?;
     let process = saved.last.detour.incarnation;
-    let disowns =
-        |join: &Join| join.member.incarnation != process && !join.saved.contains(&process);
-    let is_disowned = rests_on_one_disk(cx, saved)
-        && join_of(cx, saved).is_some_and(disowns)
-        && !planted("trust saved reports that their disk lacks");
+    let disowns = |join: &Join| !vouching::vouches(join, process);
+    let is_disowned = rests_on_one_disk(cx, saved) && join_of(cx, saved).is_some_and(disowns);
     (saved.applies_to(&cx.view) && !is_disowned).then_some(saved)
 }
 

@@ -34,8 +34,8 @@ pub(super) struct Notes {
     pub gateways: Gateways,
     pub census: CensusTaker,
     pub close_calls: CloseCalls,
-    /// What is wrong with the store, if it leads without that.
-    pub store_problem: Option<String>,
+    /// What is wrong with the store, if it leads without that, and whether commits do without it too.
+    pub store_problem: Option<(String, bool)>,
 }
 
 /// All that a status is drawn from.
@@ -94,9 +94,14 @@ impl Reporter<'_> {
                 shard.problem = both.or_else(|| Some(why.clone()));
             }
         }
-        if let Some(problem) = &self.notes.store_problem {
+        if let Some((problem, is_waived)) = &self.notes.store_problem {
+            let state = if *is_waived {
+                "serving with the witnesses alone"
+            } else {
+                "commits wait for the store"
+            };
             for shard in &mut shards {
-                let own = shard.problem.as_deref().unwrap_or("serving with the witnesses alone");
+                let own = shard.problem.as_deref().unwrap_or(state);
                 shard.problem = Some(format!("{own}; {problem}"));
             }
         }

@@ -207,7 +207,7 @@ fn has_kept_successor_out(cx: &mut Context, now: Time, shard: ShardId) -> bool {
 }
 
 /// Whether versions are being persisted, and none has stalled. Any shard may depend on any other,
-/// so all count.
+/// so all count. A wait for the store has an end of its own.
 fn are_disks_at_work(cx: &Context) -> bool {
     let layout = &cx.view.layout;
     let is_connected = |shard: &ShardId| {
@@ -220,7 +220,8 @@ fn are_disks_at_work(cx: &Context) -> bool {
         state.is_persisting
             || (state.stage == Stage::Adopted && state.copies.iter().any(is_reading))
     };
-    states().any(is_at_work) && states().all(|state| state.stalled_for < STALLED_AFTER)
+    cx.awaits_store
+        || (states().any(is_at_work) && states().all(|state| state.stalled_for < STALLED_AFTER))
 }
 
 /// Whether another coordinator `runs` on a node that stays, and enough witnesses stay for its claim.

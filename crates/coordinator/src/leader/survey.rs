@@ -27,10 +27,12 @@ const ANSWER_LASTS: Duration = Duration::from_millis(700);
 /// Nodes that come back reach one coordinator a little before another, and short cuts end by themselves.
 /// It is also longer than the leader waits before it rebuilds lost copies, which may be cure enough.
 const GIVE_WAY_AFTER: Duration = Duration::from_secs(8);
+/// The same, while commits wait for the store. A standby's word for its own store lasts a second.
+const GIVE_WAY_WITHOUT_COMMITS_AFTER: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct Surveys {
-    /// Whether the leader goes on with a store that it cannot even read.
+    /// Whether the leader may be cut off from its store.
     pub lacks_store: bool,
     ask_at: Time,
     /// By standby, when the first and the last of a run of answers arrived.
@@ -75,7 +77,12 @@ impl Surveys {
     }
 
     /// Whether one standby has heard more for long enough that it should lead.
-    pub fn is_outdone(&self) -> bool {
-        self.answers.values().any(|&(first, last)| last - first >= GIVE_WAY_AFTER)
+    pub fn is_outdone(&self, cx: &Context) -> bool {
+        let after = if cx.awaits_store && self.lacks_store {
+            GIVE_WAY_WITHOUT_COMMITS_AFTER
+        } else {
+            GIVE_WAY_AFTER
+        };
+        self.answers.values().any(|&(first, last)| last - first >= after)
     }
 }

@@ -103,6 +103,7 @@ impl Rig {
             nodes: (0..WORKERS).map(NodeId).collect(),
             is_store_shared: true,
             fall_back_after: None,
+            waits_for_store: true,
             evict_stalled_after: None,
             balance_above: None,
             follow_above_bytes: None,

@@ -22,6 +22,7 @@ pub(crate) fn config() -> CoordinatorConfig {
         nodes: vec![NodeId(0)],
         is_store_shared: false,
         fall_back_after: None,
+        waits_for_store: true,
         evict_stalled_after: None,
         balance_above: None,
         follow_above_bytes: None,

@@ -40,9 +40,15 @@ struct Reported {
     /// A shard out of service is frozen at the cut. All that survives of it is committed, so a
     /// dependency on it is always met.
     in_service: bool,
+    /// Whether the disk that they speak of may be gone, so that no cut takes them.
+    is_doubted: bool,
 }
 
 impl Reported {
+    fn new(in_service: bool) -> Reported {
+        Reported { reports: VecDeque::new(), in_service, is_doubted: false }
+    }
+
     fn count_within(&self, ceiling: Version) -> usize {
         self.reports.partition_point(|report| report.through <= ceiling)
     }
@@ -78,7 +84,7 @@ impl CutFinder {
     /// Resumes from a durable cut, with every shard in service.
     pub fn new(cut: Cut, positions: Vec<Position>) -> CutFinder {
         assert_eq!(cut.shards(), positions.len());
-        let shards = vec![Reported { reports: VecDeque::new(), in_service: true }; positions.len()];
+        let shards = vec![Reported::new(true); positions.len()];
         CutFinder { cut, positions, shards, offers: Offers::default() }
     }
 
@@ -180,8 +186,19 @@ impl CutFinder {
     /// Freezes a shard at the cut, or lets it go on. Freezing is safe only at a rollback, or once
     /// everything that the shard ran is in the cut.
     pub fn set_in_service(&mut self, shard: ShardId, in_service: bool) {
-        self.shards[shard.index()] = Reported { reports: VecDeque::new(), in_service };
+        self.shards[shard.index()] = Reported::new(in_service);
         self.offers.remove(shard);
+    }
+
+    /// While a shard is doubted, no cut moves its log's end. A rollback ends that.
+    pub fn set_doubted(&mut self, shard: ShardId, is_doubted: bool) {
+        self.shards[shard.index()].is_doubted = is_doubted;
+    }
+
+    /// Whether it has reported a block that is not committed.
+    pub fn has_new_blocks(&self, shard: ShardId) -> bool {
+        let last = self.shards[shard.index()].reports.back();
+        last.is_some_and(|it| it.position != self.positions[shard.index()])
     }
 
     /// Gives up all the data of a shard that is out of service. Make that durable with the cut.
@@ -195,7 +212,7 @@ impl CutFinder {
     /// that is held in it must leave service, since its owner cannot undo just a part of a version.
     pub fn roll_back(&mut self) {
         (self.cut, self.offers) = (self.cut.rounded_up(), Offers::default());
-        self.shards.iter_mut().for_each(|reported| reported.reports.clear());
+        self.shards.iter_mut().for_each(|it| *it = Reported::new(it.in_service));
     }
 
     /// Moves to the greatest consistent cut. Returns whether any shard advanced.
@@ -251,7 +268,11 @@ impl CutFinder {
     /// which offers do.
     fn greatest(&self, ceiling: Version) -> (Vec<usize>, BTreeMap<ShardId, Offer>) {
         let shards = ShardId::all(self.shards.len());
-        let mut kept: Vec<usize> = self.shards.iter().map(|it| it.count_within(ceiling)).collect();
+        let usable = |(it, at): (&Reported, &Position)| match it.is_doubted {
+            true => it.reports.partition_point(|it| it.through <= ceiling && it.position == *at),
+            false => it.count_within(ceiling),
+        };
+        let mut kept: Vec<usize> = self.shards.iter().zip(&self.positions).map(usable).collect();
         let mut offers: BTreeMap<ShardId, Offer> = self.offers.iter().collect();
         let mut standing =
             MinTree::new(shards.clone().map(|s| self.standing(s, kept[s.index()], &offers)));

@@ -36,6 +36,8 @@ pub const LONGEST_COMMIT: Duration = Duration::from_millis(500);
 const LARGE_CLUSTER_EVERY: u64 = 4;
 /// One seed in this many has a brittle store, if it is a storm and could do without that store.
 const BRITTLE_STORE_EVERY: u64 = 7;
+/// One in this many passes a late store at once.
+const PASS_LATE_STORE_EVERY: u64 = 19;
 /// One seed in this many has three zones, if it has two copies.
 const ZONES_EVERY: u64 = 5;
 /// So many seeds in so many may have mirrors, if they have two copies.
@@ -72,6 +74,7 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
         has_followers: seed % FOLLOWERS_IN.1 < FOLLOWERS_IN.0,
         // The others leave receipts unpinned, as most are in real use.
         has_late_attempts: !seed.is_multiple_of(3),
+        waits_for_store: !seed.is_multiple_of(PASS_LATE_STORE_EVERY),
         has_two_hops: seed % TWO_HOPS_IN.1 < TWO_HOPS_IN.0,
         ..draw(&mut dice)
     };

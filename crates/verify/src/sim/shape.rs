@@ -55,6 +55,8 @@ pub struct Shape {
     pub is_large: bool,
     /// Whether a coordinator may do without a shared store, as it may unless it runs under `up`.
     pub may_fall_back: bool,
+    /// Whether changes wait for a late store, as they do without `pass_late_etcd`.
+    pub waits_for_store: bool,
     /// One seed in three has so few that its small commits are too heavy for a shared store.
     pub store_bytes_per_swap: usize,
     // This tests that moves respect a memory limit
@@ -148,6 +150,7 @@ impl Shape {
             balance_above: dice.pick(&[None, Some(1), Some(1)]),
             is_large: false,
             may_fall_back: true,
+            waits_for_store: true,
             store_bytes_per_swap: tidemark_coordinator::ETCD_BYTES_PER_SWAP,
             room_for_moves: None,
             has_path_checks: false,

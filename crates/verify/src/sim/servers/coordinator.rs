@@ -49,6 +49,7 @@ impl CoordinatorProcess {
             nodes: (0..env.nodes).map(|it| NodeId(it as u16)).collect(),
             is_store_shared: env.shape.coordinators > 1,
             fall_back_after: env.shape.may_fall_back.then(|| env.shape.fall_back_after()),
+            waits_for_store: env.shape.waits_for_store,
             balance_above: env.shape.balance_above,
             follow_above_bytes: env.shape.has_followers.then_some(0),
             max_memory_bytes: env.shape.room_for_moves,

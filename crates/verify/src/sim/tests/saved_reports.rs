@@ -165,6 +165,55 @@ fn the_only_copy_may_come_back_late_on_a_disk_from_before_the_stop() {
     }
 }
 
+/// Node 4 ends with blocks that only a running coordinator knows of, and comes back without them.
+fn lose_blocks_that_were_reported(
+    seed: u64,
+    is_clean: bool,
+    pause_ms: u64,
+    hold_up: fn(&mut World),
+) -> Result<(), String> {
+    let world = &mut busy_cluster(seed, 5, 1, 3);
+    hold_up(world);
+    play(world, 30);
+    let older = world.env.machines[4].disk.image();
+    play(world, 300);
+    match is_clean {
+        true => stop_all(world, &[(4, 0)]),
+        false => world.power_off(4),
+    }
+    world.env.machines[4].disk.restore(older);
+    world.env.network.cuts.clear();
+    start_late(world, &[(4, pause_ms)]);
+    finish(world).map(drop)
+}
+
+#[test]
+fn so_it_may_if_a_standby_has_kept_its_last_reports_in_memory() {
+    for pause_ms in [0, 4000] {
+        guards_against("doubt no report", |seed| {
+            lose_blocks_that_were_reported(seed, true, pause_ms, cut_off_the_store)
+        });
+    }
+}
+
+#[test]
+fn or_if_it_has_died_while_the_leader_was_held_up() {
+    guards_against("a leader that was held up doubts no report", |seed| {
+        lose_blocks_that_were_reported(seed, false, 3000, |world| {
+            world.env.store.stalled_until = world.env.now + Duration::from_secs(2);
+        })
+    });
+}
+
+#[test]
+fn a_stop_of_one_node_with_no_leader_costs_no_rollback_if_its_disk_vouches() {
+    for (seed, pause_ms) in [(0, 0), (1, 4000), (2, 15_000)] {
+        let world = &mut without_its_store(seed, 5, 1);
+        stop_all(world, &[(4, 0)]);
+        start_and_lose_nothing(world, &[(4, pause_ms)]).unwrap();
+    }
+}
+
 /// The disks may be a snapshot, whose original has used the next numbers for other operations.
 #[test]
 fn the_cut_takes_each_shard_to_its_last_operation_and_no_further() {
