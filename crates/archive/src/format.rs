@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! index/000000012/000000012345    entry  = "TMARKIDX" | format u32 | postcard | xxh3 of all that, u64
-//! data/0029874321/7-9f3c…         object = "TMARKOBJ" | format u32 | records
+//! data/1799568660/7-9f3c…         object = "TMARKOBJ" | format u32 | records
 //!                                 record = length u64 | xxh3 of the payload, u64 | payload
 //! ```
 //!
@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::{ClusterId, NodeId, Position, ShardId, WallTime};
 use tidemark_log::end_with;
 use tidemark_proto::copy::Payload;
+use tidemark_proto::{Point, RestoreId};
 use xxhash_rust::xxh3::xxh3_64;
 
 const FORMAT: u32 = 1;
@@ -62,6 +63,29 @@ pub struct ArchivedCut {
     pub runs: Vec<Run>,
     /// None ends after this cut.
     pub snapshots: Vec<Snapshot>,
+    pub resume: Resume,
+}
+
+/// What the next leader needs in order to go on from a cut. Readers do without it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resume {
+    /// A place in the cluster's history that has the cut.
+    pub point: Point,
+    /// The last restore before it.
+    pub restore: Option<RestoreId>,
+    /// Neither this entry nor a later one names an object of an earlier period.
+    pub oldest_period: u32,
+    /// Of every shard.
+    pub bases: Vec<Base>,
+}
+
+/// Where a restore of one shard begins: at its newest snapshot, or an empty log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    /// The entries from this number on list that, and the runs after it.
+    pub since: u64,
+    /// In the shard's log.
+    pub offset: u64,
 }
 
 /// Consecutive blocks of one shard.
@@ -93,11 +117,11 @@ pub struct Extent {
     pub checksum: u64,
 }
 
-/// Names an object. They are grouped by minute, so that old ones can be listed without the rest.
+/// Names an object. They are grouped by period, so that old ones can be listed without the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectId {
-    /// Since 1970, by its node's clock.
-    pub minute: u32,
+    /// In seconds since 1970. The leader gives it, and it lasts a minute at most.
+    pub period: u32,
     pub node: NodeId,
     #[serde(with = "postcard::fixint::le")]
     pub random: u64,
@@ -106,22 +130,22 @@ pub struct ObjectId {
 impl ObjectId {
     pub const FOLDER: &str = "data";
 
-    pub fn new(node: NodeId, now: WallTime) -> ObjectId {
-        ObjectId { minute: (now.0 / 60_000) as u32, node, random: rand::random() }
+    pub fn new(node: NodeId, period: u32) -> ObjectId {
+        ObjectId { period, node, random: rand::random() }
     }
 
     /// The reverse of `to_string`.
     pub fn parse(name: &str) -> Option<ObjectId> {
-        let (minute, rest) = name.strip_prefix(Self::FOLDER)?.strip_prefix('/')?.split_once('/')?;
+        let (period, rest) = name.strip_prefix(Self::FOLDER)?.strip_prefix('/')?.split_once('/')?;
         let (node, random) = rest.split_once('-')?;
         let random = u64::from_str_radix(random, 16).ok()?;
-        Some(ObjectId { minute: minute.parse().ok()?, node: NodeId(node.parse().ok()?), random })
+        Some(ObjectId { period: period.parse().ok()?, node: NodeId(node.parse().ok()?), random })
     }
 }
 
 impl fmt::Display for ObjectId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/{:010}/{}-{:016x}", Self::FOLDER, self.minute, self.node.0, self.random)
+        write!(f, "{}/{:010}/{}-{:016x}", Self::FOLDER, self.period, self.node.0, self.random)
     }
 }
 

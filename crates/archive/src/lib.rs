@@ -16,7 +16,9 @@ mod url;
 
 pub use bucket::{Bucket, Listed};
 pub use error::ArchiveError;
-pub use format::{ArchivedCut, Body, Entry, Extent, Flaw, Object, ObjectId, Run, Snapshot};
+pub use format::{
+    ArchivedCut, Base, Body, Entry, Extent, Flaw, Object, ObjectId, Resume, Run, Snapshot,
+};
 pub use index::Index;
 pub use reader::{Moment, changes};
 pub use times::{CutLabel, Timestamp};

@@ -99,7 +99,7 @@ impl Author {
     }
 
     fn cut_with(&mut self, edit: impl FnOnce(&mut ArchivedCut, &mut Object)) -> Vec<u128> {
-        let mut object = Object::new(ObjectId::new(NodeId(0), WallTime(0)));
+        let mut object = Object::new(ObjectId::new(NodeId(0), 0));
         let mut cut = ArchivedCut { since: self.since, ..ArchivedCut::default() };
         for (shard, log) in ShardId::all(SHARDS).zip(&mut self.logs) {
             let start = std::mem::replace(&mut log.archived, log.blocks.len());
