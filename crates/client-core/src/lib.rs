@@ -53,6 +53,7 @@ use late_answers::LateAnswers;
 pub use listener::{Heard, Listener};
 use lists::{Groups, Nodes};
 use meter::Meter;
+pub use meter::{SPIKE, Spikes};
 use mirrors::Mirrors;
 use own_hops::OwnHops;
 use pacing::Pacing;
@@ -339,6 +340,11 @@ impl<T> Core<T> {
     /// For the metrics, if the caller has found a session's loss by itself.
     pub fn count_told(&mut self, loss: Rollback, session: &Session) {
         self.meter.count_told(loss.worldline, session.id());
+    }
+
+    #[inline]
+    pub fn take_spikes(&mut self) -> Option<Spikes> {
+        self.meter.spikes.take()
     }
 
     /// Tells a shard that it may drop a token session's receipt. It is only a hint, and may be lost.

@@ -21,6 +21,16 @@ const SAMPLES_PER_REPORT: u32 = 128;
 /// A session that is told of one loss again is counted again, if this many others were told meanwhile.
 const MAX_TOLD: usize = 1 << 14;
 
+/// A time of this much or more is a spike.
+pub const SPIKE: Duration = Duration::from_millis(100);
+
+/// The worst among the timed requests, of the times in [`Readings`] that have these names.
+#[derive(Clone, Copy, Default)]
+pub struct Spikes {
+    pub execute: Option<Duration>,
+    pub commit: Option<Duration>,
+}
+
 #[derive(Clone, Copy)]
 struct Sample {
     since: Time,
@@ -62,6 +72,8 @@ impl Uncommitted {
 #[derive(Default)]
 pub struct Meter {
     readings: Readings,
+    /// Since they were last taken.
+    pub spikes: Option<Spikes>,
     report_at: Time,
     /// How many requests pass untimed between two samples. It is even, so that the samples do not
     /// fall into step with a debit and a credit.
@@ -152,6 +164,10 @@ impl Meter {
         }
         if delivery != Delivery::WithCommit {
             self.readings.execute.observe(now - since, weight);
+            if now - since >= SPIKE {
+                let worst = &mut self.spikes.get_or_insert_default().execute;
+                *worst = Some(now - since).max(*worst);
+            }
             let uncommitted = |at| Uncommitted { at, sample, answered_at: now, deadline };
             self.awaiting_commit.extend(at.map(uncommitted));
         }
@@ -200,6 +216,10 @@ impl Meter {
         self.earlier.retain(|(at, _)| !cut.covers(at.shard, at.version));
         for it in self.awaiting_commit.extract_if(.., |it| it.at.is_in(cut)) {
             self.readings.commit.observe(now - it.answered_at, it.sample.weight);
+            if now - it.answered_at >= SPIKE {
+                let worst = &mut self.spikes.get_or_insert_default().commit;
+                *worst = Some(now - it.answered_at).max(*worst);
+            }
             it.end(now, &mut self.readings);
         }
     }

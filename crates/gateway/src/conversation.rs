@@ -10,7 +10,7 @@
 //! | `SESSION` | `tokens`, `inquiries`, `wait` | At the same time, one for each session |
 //! | Those that wait for data | `blocking` | Alone |
 //! | `MULTI`, `WATCH`, `CHAIN`, scripts | `transactions`, `watch`, `chain`, `scripts` | As one data command |
-//! | The rest | `local`, `access`, `clients`, `info`, `settings`, `pubsub`, `cluster` | Here |
+//! | The rest | `local`, `access`, `clients`, `kill`, `info`, `latency`, `monitor`, `settings`, `pubsub`, `cluster` | Here |
 //!
 //! One kind never overtakes another. A handler writes a reply, or gives the command an entry in the
 //! [`Queue`], or says why it is [`NotStarted`]. At a worker's own port, `direct` runs the simplest at once.
@@ -19,6 +19,7 @@ mod access;
 mod blocking;
 mod calls;
 mod chain;
+mod client_filter;
 mod clients;
 mod cluster;
 mod deadlines;
@@ -28,7 +29,10 @@ mod dispatch;
 mod ending;
 mod info;
 mod inquiries;
+mod kill;
+mod latency;
 mod local;
+mod monitor;
 mod pending;
 mod plain;
 mod pubsub;
@@ -59,6 +63,7 @@ use self::clients::Listing;
 use self::cluster::admission::ClusterClient;
 pub use self::direct::{DirectCall, Round};
 pub use self::dispatch::Step;
+use self::monitor::Monitor;
 use self::pubsub::Subscriber;
 pub use self::runs::Run;
 use self::runs::SentRun;
@@ -124,6 +129,7 @@ pub struct Conversation {
     leftovers: Leftovers,
     /// Set while it has subscriptions, or is about to be told that it has none.
     subscriber: Option<Box<Subscriber>>,
+    monitor: Option<Box<Monitor>>,
     /// Set from when the gateway begins to stop until this connection is over.
     stopping: Option<Box<Stopping>>,
     /// In a stop: when its plain commands must have ended, even once it takes no more.
@@ -168,6 +174,7 @@ impl Conversation {
             blocked: None,
             leftovers: Leftovers::default(),
             subscriber: None,
+            monitor: None,
             stopping: None,
             stop_cutoff: None,
         }
@@ -180,6 +187,10 @@ impl Conversation {
     #[inline]
     pub fn port(&self) -> Port {
         self.port
+    }
+
+    pub fn client_id(&self) -> u64 {
+        self.listing.id
     }
 
     pub fn peer(&self) -> SocketAddr {
@@ -274,6 +285,7 @@ impl Conversation {
             self.queue.alarm(),
             self.identity.stranger_until(),
             self.subscriber.as_ref().and_then(|subscriber| subscriber.alarm()),
+            self.monitor.as_ref().map(|monitor| monitor.alarm()),
             self.blocked_alarm(),
             self.leftovers.alarm(),
             self.stopping.as_ref().and_then(|stopping| stopping.alarm()),
@@ -330,6 +342,9 @@ impl Conversation {
     #[inline]
     pub fn begin_turn(&mut self, turn: &mut Turn) {
         self.release_confirmed(turn);
+        if self.monitor.is_some() {
+            self.feed_monitor(turn);
+        }
         if !self.leftovers.is_empty() {
             self.leftovers.tend(turn);
         }
@@ -441,6 +456,7 @@ impl Conversation {
     pub fn abandon(&mut self) {
         (self.queue, self.calls, self.transaction, self.watched) = Default::default();
         (self.subscriber, self.unsent_run) = (None, None);
+        self.end_monitor();
         self.identity.stop_waiting();
         self.end_if(true);
     }

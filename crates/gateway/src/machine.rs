@@ -22,7 +22,7 @@ use tidemark_dpr::{Now, Time, WorldLine};
 use tidemark_proto::Loopback;
 
 use self::contacts::Contacts;
-use self::endings::Service;
+use self::endings::{Kills, Service};
 use crate::buffer::SpareBuffers;
 use crate::command::Port;
 use crate::connection::Connection;
@@ -92,6 +92,7 @@ pub struct Gateway {
     fan_out: Option<messages::FanOut>,
     sources: Sources,
     service: Service,
+    kills: Kills,
     gaps: Gaps,
     contacts: Contacts,
     /// Since the last poll.
@@ -130,6 +131,7 @@ impl Gateway {
             fan_out: None,
             sources: Sources::default(),
             service: Service::Open,
+            kills: Kills::default(),
             gaps: Gaps::default(),
             contacts: Contacts::default(),
             has_hang_ups: false,
@@ -210,6 +212,7 @@ impl Gateway {
         if self.user_changes != self.shared.users.changes() {
             self.follow_users(now, core);
         }
+        self.follow_kills(now.time);
         while let Some(&(_, id)) = self.alarms.first().filter(|&&(at, _)| at <= now.time) {
             self.alarms.pop_first();
             self.slot(id).alarm = None;
@@ -242,6 +245,9 @@ impl Gateway {
         core.send_postings();
         self.send_subscriptions(now.time, core);
         self.commands.publish();
+        if let Some(spikes) = core.take_spikes() {
+            self.shared.spikes.add(now.wall, spikes);
+        }
         self.blocked.set(&self.shared.blocked_clients, core.blocked());
         self.scratch.clear();
         self.scratch.shrink_to(KEPT_SCRATCH_BYTES);
@@ -257,10 +263,16 @@ impl Gateway {
             return Some(Time(0));
         }
         let alarm = self.alarms.first().map(|&(at, _)| at);
-        [alarm, self.starting_until, self.contacts.alarm(), self.fair_queue.alarm()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            alarm,
+            self.starting_until,
+            self.contacts.alarm(),
+            self.fair_queue.alarm(),
+            self.kills.alarm(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// What its connections hold beyond their allowances.

@@ -150,8 +150,13 @@ impl Connection {
     /// Adds the next command to `run`, if it has arrived and belongs there.
     #[inline]
     fn extend(&mut self, turn: &mut Turn, run: &mut Run) -> bool {
-        let extend =
-            |args: &[&[u8]]| self.conversation.check_rights(args).is_ok() && run.extend(turn, args);
+        let extend = |args: &[&[u8]]| {
+            let has_joined = self.conversation.check_rights(args).is_ok() && run.extend(turn, args);
+            if has_joined {
+                self.conversation.note_taken(turn, args);
+            }
+            has_joined
+        };
         self.parser.parse_for(self.input.bytes(), Limits::TRUSTED, extend) == Ok(Some(true))
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! A command is checked as it starts. What outlasts that is checked again when its user changes: a
 //! queued transaction is spoiled, a command that is blocked or waits in a pipeline is checked before it
-//! is sent, and a subscriber that has lost a channel is closed. Every connection of a user that has
-//! been deleted is dropped at once, with all that it holds.
+//! is sent, and a subscriber that has lost a channel is closed, as is a watcher that has lost `MONITOR`.
+//! Every connection of a user that has been deleted is dropped at once, with all that it holds.
 
 use std::time::Duration;
 
@@ -168,7 +168,11 @@ impl Conversation {
         if change == Change::None {
             return false;
         }
-        if change == Change::Deleted || !login.rights.may_hear(turn.topics.of(turn.id)) {
+        let has_lost_monitor = self.monitor.is_some() && login.rights.check(&[b"monitor"]).is_err();
+        if change == Change::Deleted
+            || has_lost_monitor
+            || !login.rights.may_hear(turn.topics.of(turn.id))
+        {
             turn.topics.remove_all(turn.id);
             (self.subscriber, self.stopping) = (None, None);
             self.life =

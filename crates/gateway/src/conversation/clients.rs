@@ -4,18 +4,18 @@
 //! those may use any gateway. So a named connection is also [posted](tidemark_proto::Posting), and the
 //! list has the other processes' too. It does not on a cluster port, where clients ask every master.
 
-use std::collections::BTreeSet;
-
 use tidemark_client_core::{CLIENTS_SHARD, Core};
 use tidemark_command::reply::Item;
 use tidemark_dpr::Time;
 use tidemark_proto::{Posting, PostingId};
 
 use super::Conversation;
+use super::client_filter::Filter;
 use super::dispatch::Step;
+use super::kill::Kill;
 use crate::buffer::Buffer;
-use crate::command::{Keyword, NotStarted, Refusal, Start, Verb, Wait, Words, integer};
-use crate::thread::{Description, NO_SUBSCRIPTIONS, Shared, State, StateWriter, Tag, Turn};
+use crate::command::{Keyword, NotStarted, Refusal, Start, Verb, Wait, Words};
+use crate::thread::{Description, Shared, State, StateWriter, Tag, Turn};
 
 const MAX_NAME_BYTES: usize = 1024;
 
@@ -32,6 +32,7 @@ pub struct Listing {
     posting: Option<PostingId>,
     /// The list that its next command waits for.
     awaited: Option<u64>,
+    pub kill: Option<Box<Kill>>,
 }
 
 impl Listing {
@@ -79,6 +80,7 @@ impl Conversation {
                 self.reply().text(&line);
             }
             (b"LIST", filter) => return self.list_clients(turn, filter),
+            (b"KILL", filter) => return self.kill_clients(turn, filter),
             (b"SETINFO", [field, value]) => {
                 self.note_client_info(field, value);
                 self.reply().ok();
@@ -159,7 +161,7 @@ impl Conversation {
     }
 
     fn list_clients(&mut self, turn: &mut Turn, filter: &[&[u8]]) -> Start<Step> {
-        let wanted = Filter::parse(filter)?;
+        let wanted = Filter::parse(filter, false)?;
         let mut others = String::new();
         if self.cluster_client.is_none() {
             let number =
@@ -178,44 +180,9 @@ impl Conversation {
         let own: String =
             turn.shared.clients.get().values().map(|it| it.text(turn.now.time)).collect();
         let lines = own.split_inclusive('\n').chain(others.split_inclusive('\n'));
-        let list: String = lines.filter(|line| wanted.admits(line)).collect();
+        let list: String = lines.filter(|line| wanted.admits(line, self.listing.id)).collect();
         self.reply().text(&list);
         Ok(Step::Taken)
-    }
-}
-
-/// Which lines `CLIENT LIST` gives.
-enum Filter {
-    All,
-    /// Those that begin with one of these fields.
-    Ids(BTreeSet<String>),
-    IsSubscriber(bool),
-}
-
-impl Filter {
-    fn parse(words: &[&[u8]]) -> Result<Filter, Refusal> {
-        let Some((kind, values)) = words.split_first() else { return Ok(Filter::All) };
-        match (Keyword::of(kind).bytes(), values) {
-            (b"ID", [_, ..]) => {
-                let field = |id: &&[u8]| Ok(format!("id={}", integer::<u64>(id)?));
-                values.iter().map(field).collect::<Result<_, _>>().map(Filter::Ids)
-            }
-            (b"TYPE", [kind]) => match Keyword::of(kind).bytes() {
-                b"NORMAL" => Ok(Filter::IsSubscriber(false)),
-                b"PUBSUB" => Ok(Filter::IsSubscriber(true)),
-                b"MASTER" | b"PRIMARY" | b"REPLICA" | b"SLAVE" => Ok(Filter::Ids(BTreeSet::new())),
-                _ => Err(Refusal::other("Unknown client type")),
-            },
-            _ => Err(Refusal::syntax()),
-        }
-    }
-
-    fn admits(&self, line: &str) -> bool {
-        match self {
-            Filter::All => true,
-            Filter::Ids(fields) => line.split(' ').next().is_some_and(|id| fields.contains(id)),
-            Filter::IsSubscriber(is_so) => line.contains(NO_SUBSCRIPTIONS) != *is_so,
-        }
     }
 }
 

@@ -19,7 +19,10 @@ impl Conversation {
     #[inline]
     pub fn execute(&mut self, turn: &mut Turn, words: Words) -> Result<Step, Wait> {
         match self.dispatch(turn, words) {
-            Ok(step) => Ok(step),
+            Ok(step) => {
+                self.note_taken(turn, words.args);
+                Ok(step)
+            }
             Err(NotStarted::Waits(wait)) => Err(wait),
             Err(NotStarted::Refused(refusal)) => Ok(self.refuse_command(words, refusal)),
         }
@@ -32,6 +35,7 @@ impl Conversation {
         self.client.has_opened()
             && !self.identity.is_stranger()
             && self.subscriber.is_none()
+            && self.monitor.is_none()
             && self.refused_setups.is_empty()
             && self.transaction.is_none()
     }
@@ -77,6 +81,7 @@ impl Conversation {
         if self.identity.is_stranger() && !words.verb.admits_strangers() {
             return Err(Refusal::NoAuth.into());
         }
+        self.check_monitor(words.verb)?;
         if let Some(step) = self.as_subscriber(words)? {
             return Ok(Some(step));
         }

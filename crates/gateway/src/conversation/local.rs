@@ -49,6 +49,8 @@ impl Conversation {
             (Verb::Client, [subcommand, args @ ..]) => {
                 return self.client_command(turn, subcommand, args);
             }
+            (Verb::Monitor, []) => return self.start_monitor(turn),
+            (Verb::Latency, [subcommand, args @ ..]) => self.latency(turn, subcommand, args)?,
             (Verb::Command, args) => describe_commands(&mut self.reply(), args)?,
             // Libraries send `INFO` as they connect, so no other form of it waits for a shard.
             (Verb::Info, [section]) if is(section, "COMMANDSTATS") => {
@@ -182,6 +184,7 @@ impl Conversation {
             Default::default();
         (self.watched, self.database, self.subscriber) = Default::default();
         self.cluster_client.iter_mut().for_each(|client| client.wants_redirections = false);
+        self.end_monitor();
         self.identity.reset(turn);
         self.reply().status("RESET");
     }

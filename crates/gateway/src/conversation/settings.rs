@@ -1,5 +1,6 @@
 //! `CONFIG SET`. A cluster is configured by its file, so only what changes nothing is accepted.
 
+use tidemark_client_core::SPIKE;
 use tidemark_command::{Database, parse_int};
 
 use super::info::figures;
@@ -70,6 +71,7 @@ pub fn get_config(reply: &mut Writer, turn: &Turn, patterns: &[&[u8]]) {
     settings.extend([
         ("databases", Database::COUNT.to_string()),
         (EVENTS, PUBLISHED_EVENTS.to_owned()),
+        ("latency-monitor-threshold", SPIKE.as_millis().to_string()),
         ("port", turn.config.ports.session.to_string()),
         ("fast-port", turn.config.ports.fast.to_string()),
         ("durable-port", turn.config.ports.durable.to_string()),

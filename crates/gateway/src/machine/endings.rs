@@ -1,9 +1,12 @@
-//! How connections end: their clients hang up, or the gateway stops, or its worker is drained.
+//! How connections end: their clients hang up, or they are killed, or the gateway stops, or its worker is drained.
+
+use std::collections::VecDeque;
 
 use tidemark_client_core::Core;
 use tidemark_dpr::{Now, Time};
 
 use super::Gateway;
+use crate::client::STOP_TIMEOUT;
 use crate::thread::{ConnectionId, Tag};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -13,7 +16,53 @@ pub(super) enum Service {
     Stopping,
 }
 
+#[derive(Default)]
+pub(super) struct Kills {
+    /// How many of the process's its connections have taken up.
+    seen: u64,
+    /// When each killed connection is cut if it is still open, and its `CLIENT ID`. The soonest is first.
+    deadlines: VecDeque<(Time, ConnectionId, u64)>,
+}
+
+impl Kills {
+    #[inline]
+    pub fn alarm(&self) -> Option<Time> {
+        self.deadlines.front().map(|&(at, ..)| at)
+    }
+}
+
 impl Gateway {
+    #[inline]
+    pub(super) fn has_new_kills(&self) -> bool {
+        self.kills.seen != self.shared.clients.kills()
+    }
+
+    #[inline]
+    pub(super) fn follow_kills(&mut self, now: Time) {
+        if self.has_new_kills() || self.kills.alarm().is_some_and(|at| at <= now) {
+            self.end_killed(now);
+        }
+    }
+
+    #[cold]
+    fn end_killed(&mut self, now: Time) {
+        self.kills.seen = self.shared.clients.kills();
+        for id in (0..self.slots.len()).map(ConnectionId) {
+            let Some(slot) = &mut self.slots[id.0] else { continue };
+            let conversation = &mut slot.connection.conversation;
+            if conversation.review_kill(now) {
+                self.kills.deadlines.push_back((now + STOP_TIMEOUT, id, conversation.client_id()));
+                self.wake(id);
+            }
+        }
+        while let Some((_, id, client)) = self.kills.deadlines.pop_front_if(|it| it.0 <= now) {
+            let slot = self.slots[id.0].as_ref();
+            if slot.is_some_and(|it| it.connection.conversation.client_id() == client) {
+                self.handle_reset(id);
+            }
+        }
+    }
+
     /// The peer has closed its side, though some of its input may be unread. Say so before that input.
     pub fn handle_hang_up(&mut self, id: ConnectionId) {
         self.slot(id).connection.note_hang_up();

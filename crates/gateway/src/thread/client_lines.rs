@@ -4,7 +4,7 @@
 //! description is kept under a lock, and the state where only its connection writes.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -17,11 +17,27 @@ pub const NO_SUBSCRIPTIONS: &str = " sub=0 psub=0 ssub=0 ";
 
 /// A line for each of a process's connections, by its id.
 #[derive(Default)]
-pub struct ClientLines(Mutex<BTreeMap<u64, Line>>);
+pub struct ClientLines {
+    lines: Mutex<BTreeMap<u64, Line>>,
+    /// Counts `CLIENT KILL`s, so that a thread can tell without the lock whether to look for marks.
+    kills: AtomicU64,
+}
 
 impl ClientLines {
     pub fn get(&self) -> MutexGuard<'_, BTreeMap<u64, Line>> {
-        self.0.lock().expect("no thread panics while it holds the lines")
+        self.lines.lock().expect("no thread panics while it holds the lines")
+    }
+
+    /// Marks these connections, for their threads to end.
+    pub fn kill(&self, ids: impl Iterator<Item = u64>) {
+        let lines = self.get();
+        ids.filter_map(|id| lines.get(&id)).for_each(|it| it.state.is_killed.store(true, Relaxed));
+        self.kills.fetch_add(1, Release);
+    }
+
+    #[inline]
+    pub fn kills(&self) -> u64 {
+        self.kills.load(Acquire)
     }
 }
 
@@ -60,6 +76,9 @@ struct SharedState {
     input_at_ns: AtomicU64,
     queued: AtomicI64,
     is_blocked: AtomicBool,
+    is_monitoring: AtomicBool,
+    /// The only one that other connections write.
+    is_killed: AtomicBool,
 }
 
 /// A connection's end of its line.
@@ -69,6 +88,7 @@ pub struct StateWriter {
     /// A copy, so that a turn which changes nothing touches no shared memory.
     written: State,
     shared: Arc<SharedState>,
+    has_taken_kill: bool,
 }
 
 impl StateWriter {
@@ -80,6 +100,15 @@ impl StateWriter {
             self.shared.queued.store(state.queued, Relaxed);
             self.shared.is_blocked.store(state.is_blocked, Relaxed);
         }
+    }
+
+    pub fn set_monitoring(&self, is_so: bool) {
+        self.shared.is_monitoring.store(is_so, Relaxed);
+    }
+
+    /// It is true once, after the connection has been marked.
+    pub fn take_kill(&mut self) -> bool {
+        self.shared.is_killed.load(Relaxed) && !std::mem::replace(&mut self.has_taken_kill, true)
     }
 
     pub fn line(&self, description: Description) -> Line {
@@ -100,9 +129,11 @@ impl Line {
         let [age, idle] = [self.opened_at, input_at].map(|since| (now - since).as_secs());
         let queued = state.queued.load(Relaxed);
         let flags = [
+            ('O', state.is_monitoring.load(Relaxed)),
             ('P', !after.contains(NO_SUBSCRIPTIONS)),
             ('x', queued >= 0),
             ('b', state.is_blocked.load(Relaxed)),
+            ('c', state.is_killed.load(Relaxed)),
         ];
         let flags: String = flags.iter().filter(|it| it.1).map(|it| it.0).collect();
         let flags = if flags.is_empty() { "N" } else { &flags };

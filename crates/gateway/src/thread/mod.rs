@@ -5,9 +5,11 @@ mod fair_queue;
 mod gaps;
 mod home;
 mod limits;
+mod monitors;
 mod senior;
 mod shared;
 mod sources;
+mod spikes;
 mod tag;
 mod topics;
 mod turn;
@@ -20,9 +22,11 @@ pub use self::limits::{
     Claimant, Demand, Forecast, Grant, Holdings, KEPT_DEPTH, LARGE_INPUT_BYTES, LAST_INPUT_DELAY,
     MAX_BACKLOG_BYTES, MAX_READ_BYTES_PER_POLL, MAX_SHARED_REPLY_BYTES, ROOM_POLL, Room,
 };
+pub use self::monitors::{MAX_WATCHERS, Sighting, Watcher};
 pub use self::senior::{HANDOVER_SPAN, Rank};
 pub use self::shared::{CommandCount, Share, Shared};
 pub use self::sources::Sources;
+pub use self::spikes::{EVENTS, History};
 pub use self::tag::{BatchId, CallId, ConnectionId, Purpose, Tag};
 pub use self::topics::Topics;
 pub use self::turn::{GatewayConfig, Turn, with_grace};

@@ -7,6 +7,8 @@ use std::sync::{Arc, Mutex, OnceLock};
 use tidemark_dpr::Time;
 
 use super::client_lines::ClientLines;
+use super::monitors::Monitors;
+use super::spikes::Histories;
 use crate::users::Users;
 
 #[derive(Default)]
@@ -14,6 +16,8 @@ pub struct Shared {
     pub users: Users,
     pub process: Process,
     pub(crate) clients: ClientLines,
+    pub(crate) monitors: Arc<Monitors>,
+    pub(crate) spikes: Histories,
     /// How many connections wait in a blocking command.
     pub(crate) blocked_clients: AtomicUsize,
     /// How many threads have just begun to connect to the workers for their first subscription.

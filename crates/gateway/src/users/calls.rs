@@ -36,6 +36,7 @@ pub fn subcommands(command: &str) -> impl Iterator<Item = &'static str> + use<> 
         "commandstats" => "reset",
         "config" => "get help resetstat rewrite set",
         "function" => "delete dump flush help kill list load restore stats",
+        "latency" => "doctor graph help histogram history latest reset",
         "memory" => "doctor help malloc-stats purge stats usage",
         "multi" => "chain",
         "object" => "encoding freq help idletime refcount",
@@ -106,7 +107,7 @@ impl Call<'_> {
             "admin" => match self.name {
                 "acl" => !self.has("whoami cat genpass"),
                 "client" => self.has("list kill unblock no-evict pause unpause"),
-                _ => is_any_of("config slowlog hotkeys commandstats"),
+                _ => is_any_of("config slowlog hotkeys commandstats monitor latency"),
             },
             "dangerous" => {
                 let is_flush = is_any_of("script function") && self.has("flush");

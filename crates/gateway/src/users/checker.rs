@@ -19,6 +19,8 @@ const TOO_LONG: &str = "it would take too long to check these keys or channels a
 const KEPT_BYTES: usize = 1024;
 /// Bounds the matching for one command, with all that it carries, to about a tenth of a second.
 const MAX_MATCH_STEPS: usize = 40_000_000;
+/// The same for each line of `MONITOR`, of which there are thousands a second.
+const MAX_MONITOR_STEPS: usize = 10_000;
 
 pub struct Checker {
     user: Arc<User>,
@@ -183,6 +185,17 @@ impl Checker {
     pub fn may_hear<'a>(&self, mut topics: impl Iterator<Item = &'a Topic>) -> bool {
         let budget = Budget::new();
         topics.all(|it| self.check_topics([&*it.name].into_iter(), it.kind, &budget).is_ok())
+    }
+
+    /// Whether `MONITOR` may show it a command that names these keys. One that names none may be about anything.
+    pub fn may_see(&self, keys: &[Box<[u8]>]) -> bool {
+        match keys {
+            [] => self.user.may_read_all_keys() && self.user.channel_patterns().any(|it| it == "*"),
+            _ => {
+                let budget = Budget(Cell::new(MAX_MONITOR_STEPS));
+                self.check_keys(keys.iter().map(|key| &**key), false, &budget).is_ok()
+            }
+        }
     }
 
     /// What must go with each of the user's scripts.

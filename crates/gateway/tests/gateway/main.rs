@@ -11,6 +11,7 @@ mod gaps;
 mod halt;
 mod intake;
 mod messages;
+mod operators;
 mod order;
 mod overlap;
 mod patience;
