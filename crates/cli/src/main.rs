@@ -23,6 +23,7 @@ mod up;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use tidemark_node::Cluster;
 use tidemark_runtime::Release;
 
 /// A sharded in-memory key-value cluster that recovers every session to an exact prefix.
@@ -75,7 +76,15 @@ enum Command {
     /// Measure the coordinator alone, against stand-ins for any number of shards
     BenchCut(tidemark_bench::cut::Args),
     /// Print the bearer token that Prometheus needs to read /metrics
-    MetricsToken(target::Target),
+    MetricsToken {
+        // It is off because the names of keys are data, which Prometheus has no need of. Use it for
+        // those who are on call (journal/961-the-page-on-call.md). No gain was measured.
+        /// Print another, which also shows the names of hot keys on the web page
+        #[arg(long)]
+        keys: bool,
+        #[command(flatten)]
+        target: target::Target,
+    },
     /// One of a node's processes. Only its supervisor runs this
     #[command(hide = true)]
     Serve {
@@ -105,8 +114,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::BenchMerge(args) => tidemark_bench::merge(&args),
         Command::Sim(args) => tidemark_verify::sim::run(args),
         Command::BenchCut(args) => tidemark_bench::cut::run(args),
-        Command::MetricsToken(target) => {
-            target.settings().map(|c| println!("{}", c.metrics_token()))
+        Command::MetricsToken { keys, target } => {
+            let token = if keys { Cluster::key_names_token } else { Cluster::metrics_token };
+            target.settings().map(|cluster| println!("{}", token(&cluster)))
         }
         Command::Serve { .. } => tidemark_node::serve().map_err(anyhow::Error::from_boxed),
     }

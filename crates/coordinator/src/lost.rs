@@ -42,6 +42,11 @@ impl LostOperations {
         }
     }
 
+    /// Those of the rollback that `ended` a world-line, unless its counts have been settled.
+    pub fn of(&self, ended: WorldLine, current: WorldLine) -> Option<u64> {
+        LostCounts::is_recent(ended, current).then(|| self.recent.get(&ended).map_or(0, estimate))
+    }
+
     pub fn total(&self) -> u64 {
         self.recent.values().map(estimate).fold(self.settled, u64::saturating_add)
     }
@@ -77,6 +82,7 @@ mod tests {
                     operations.note(worker, WorldLine(ended), counts, WorldLine(current));
                 }
             }
+            assert_eq!(operations.of(WorldLine(current - 1), WorldLine(current)), Some(39));
             assert_eq!(operations.total(), 39 * u64::from(current - 1));
         }
         assert_eq!(operations.recent.len(), 16);

@@ -232,6 +232,11 @@ impl Cluster {
         blake3::Hash::from(self.derived_key("tidemark metrics token")).to_hex()[..32].into()
     }
 
+    /// Lets its bearer also see the names of hot keys on the web page.
+    pub fn key_names_token(&self) -> String {
+        blake3::Hash::from(self.derived_key("tidemark key names token")).to_hex()[..32].into()
+    }
+
     /// Only the holders of the peer secret can work it out.
     pub(crate) fn derived_key(&self, purpose: &str) -> [u8; 32] {
         blake3::derive_key(purpose, self.peer_secret.as_deref().unwrap_or_default().as_bytes())

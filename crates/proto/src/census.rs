@@ -30,13 +30,14 @@ pub struct Memory {
     pub used_bytes: u64,
     /// `None` if there is no limit.
     pub limit_bytes: Option<u64>,
+    pub resident_bytes: Option<u64>,
 }
 
 impl Figures {
     /// Those of no shard and no worker.
     pub const EMPTY: Figures = Figures {
         keys: Some(Vec::new()),
-        memory: Some(Memory { used_bytes: 0, limit_bytes: Some(0) }),
+        memory: Some(Memory { used_bytes: 0, limit_bytes: Some(0), resident_bytes: Some(0) }),
     };
 
     pub fn add_keys(&mut self, counts: Option<&[KeyCount]>) {
@@ -56,6 +57,7 @@ impl Figures {
         self.memory = self.memory.zip(more).map(|(sum, more)| Memory {
             used_bytes: sum.used_bytes + more.used_bytes,
             limit_bytes: sum.limit_bytes.zip(more.limit_bytes).map(|(a, b)| a.saturating_add(b)),
+            resident_bytes: sum.resident_bytes.zip(more.resident_bytes).map(|(a, b)| a + b),
         });
     }
 }

@@ -16,6 +16,7 @@ mod frame;
 mod functions;
 mod grant;
 mod health;
+mod inspection;
 mod join;
 mod leb128;
 mod links;
@@ -58,6 +59,7 @@ pub use frame::{
 pub use functions::{FunctionsHeld, FunctionsOffer};
 pub use grant::{Busy, Grant};
 pub use health::{GatewayReport, Lateness, PathProbe, Probe};
+pub use inspection::{HotKey, Inspection, LastCommit};
 pub use join::{DiskOrigin, Join};
 pub use links::{Action, Class, Event, Link, Links, Trust, entry};
 pub use listening::{Delivery, Listen, Published};

@@ -118,6 +118,8 @@ pub enum TrustedToWorker {
     Post(crate::Post),
     /// From an operator's command, and needs no `Hello`. It is answered by `Identity`.
     Identify,
+    /// From a supervisor, for its web page. It needs no `Hello` either.
+    Inspect,
     /// To the worker that feeds it.
     GatewayReport(GatewayReport),
     /// A gateway of this node, to the worker that feeds it: only a tunnel reaches this process.
@@ -143,6 +145,7 @@ pub enum WorkerToClient {
     Clients(u64, String),
     /// The `name` in the worker's config, and its cluster's id once it has a view.
     Identity(String, Option<ClusterId>),
+    Inspection(crate::Inspection),
     /// How long ago a cluster client listed the slots.
     ListingAge(u64, Duration),
     /// On a peer's feed: the whole cluster's, from a [`Census`] that has just come.

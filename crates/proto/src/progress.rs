@@ -90,6 +90,8 @@ pub struct WorkerMemory {
     pub is_full: bool,
     /// What its followers take. They give way to `used_bytes`, and are no part of it.
     pub followed_bytes: u64,
+    /// All that its process has in memory, which also has buffers, and what the heap cannot give back.
+    pub resident_bytes: Option<u64>,
 }
 
 /// Why the leader wants a worker to follow a shard's log in memory.

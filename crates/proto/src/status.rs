@@ -69,6 +69,10 @@ pub struct RollbackStatus {
     /// Unknown if an earlier leader decided it.
     pub cause: Option<String>,
     pub failed_shards: usize,
+    /// Answered operations that it took, at least. Unknown once many later rollbacks have followed.
+    pub lost_operations: Option<u64>,
+    /// Sessions that were told of a loss while it was the latest. Unknown if its cause is.
+    pub sessions: Option<u64>,
 }
 
 impl ClusterStatus {

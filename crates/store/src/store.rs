@@ -251,6 +251,11 @@ impl Store {
         crate::commands::catalog_in(&self.keyspace)
     }
 
+    /// Each with about how many commands have lately named it first.
+    pub fn hot_keys(&mut self, now: WallTime) -> impl Iterator<Item = (u64, Database, &[u8])> {
+        self.keyspace.activity.hot_keys(now.0 as i64)
+    }
+
     pub fn holds(&mut self) -> &mut Holds {
         &mut self.keyspace.observers.holds
     }

@@ -73,7 +73,7 @@ impl Fullness {
             used_bytes: used_bytes as u64,
             limit_bytes: limit_bytes.map(|it| it as u64),
             is_full: now < self.until,
-            followed_bytes: 0,
+            ..WorkerMemory::default()
         }
     }
 }

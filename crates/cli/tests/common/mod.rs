@@ -9,6 +9,7 @@
 
 #![allow(dead_code, unused_imports, reason = "each test program uses its own part of this")]
 
+mod browser;
 mod disk;
 mod etcd;
 mod fleet;
@@ -26,6 +27,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
+pub use browser::Browser;
 pub use disk::SmallDisk;
 pub use etcd::Etcd;
 pub use fleet::Fleet;

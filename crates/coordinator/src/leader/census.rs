@@ -65,9 +65,11 @@ impl CensusTaker {
         }
         let mut cluster = Figures::EMPTY;
         for (&id, worker) in &mut workers {
-            worker.memory = cx
-                .memory_of(now, id)
-                .map(|it| Memory { used_bytes: it.used_bytes, limit_bytes: it.limit_bytes });
+            worker.memory = cx.memory_of(now, id).map(|it| Memory {
+                used_bytes: it.used_bytes,
+                limit_bytes: it.limit_bytes,
+                resident_bytes: it.resident_bytes,
+            });
             cluster.add_keys(worker.keys.as_deref());
             cluster.add_memory(worker.memory);
         }

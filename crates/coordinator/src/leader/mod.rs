@@ -355,7 +355,7 @@ impl Leader {
         for &(gateway, age) in &report.gateways {
             self.notes.gateways.handle_report(now, gateway, age);
         }
-        report.readings.iter().for_each(|readings| self.notes.readings.add(readings));
+        report.readings.iter().for_each(|readings| self.notes.add_readings(readings));
         for (ended, counts) in std::mem::take(&mut report.lost) {
             self.publisher.lost.note(member.incarnation, ended, counts, cx.view.frontier.worldline);
         }

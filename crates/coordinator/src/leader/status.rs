@@ -30,12 +30,24 @@ pub(super) const MAX_ROLLBACKS: usize = 16;
 /// What the leader keeps only to show it.
 #[derive(Default)]
 pub(super) struct Notes {
-    pub readings: Readings,
+    readings: Readings,
+    /// How many sessions each of the latest rollbacks took, by the world-line that it began.
+    sessions: BTreeMap<WorldLine, u64>,
     pub gateways: Gateways,
     pub census: CensusTaker,
     pub close_calls: CloseCalls,
     /// What is wrong with the store, if it leads without that, and whether commits do without it too.
     pub store_problem: Option<(String, bool)>,
+}
+
+impl Notes {
+    pub fn add_readings(&mut self, readings: &Readings) {
+        self.readings.add(readings);
+        self.sessions.extend([self.readings.last_rollback]);
+        if self.sessions.len() > MAX_ROLLBACKS {
+            self.sessions.pop_first();
+        }
+    }
 }
 
 /// All that a status is drawn from.
@@ -150,6 +162,9 @@ impl Reporter<'_> {
             worldline: ended.next(),
             at: recovery.at,
             cause: self.cx.rollback_causes.get(ended).cloned(),
+            lost_operations: self.lost.of(*ended, self.cx.announced.frontier.worldline),
+            sessions: (self.cx.rollback_causes.contains_key(ended))
+                .then(|| self.notes.sessions.get(&ended.next()).copied().unwrap_or(0)),
             failed_shards: ShardId::all(recovery.cut.shards())
                 .filter(|&it| recovery.has_failed(it))
                 .count(),

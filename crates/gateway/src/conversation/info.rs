@@ -89,7 +89,9 @@ fn memory(turn: &Turn) -> Vec<String> {
     let mut lines = Vec::new();
     if let Some(memory) = figures(turn).and_then(|figures| figures.memory) {
         let limit_bytes = memory.limit_bytes.unwrap_or(0);
-        for (name, bytes) in [("used_memory", memory.used_bytes), ("maxmemory", limit_bytes)] {
+        let sizes = [("used_memory", memory.used_bytes), ("maxmemory", limit_bytes)];
+        let resident = memory.resident_bytes.map(|bytes| ("used_memory_rss", bytes));
+        for (name, bytes) in sizes.into_iter().chain(resident) {
             lines.extend([format!("{name}:{bytes}"), format!("{name}_human:{}", human(bytes))]);
         }
     }

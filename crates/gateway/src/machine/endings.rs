@@ -55,7 +55,8 @@ impl Gateway {
                 self.wake(id);
             }
         }
-        while let Some((_, id, client)) = self.kills.deadlines.pop_front_if(|it| it.0 <= now) {
+        while let Some(&(_, id, client)) = self.kills.deadlines.front().filter(|it| it.0 <= now) {
+            self.kills.deadlines.pop_front();
             let slot = self.slots[id.0].as_ref();
             if slot.is_some_and(|it| it.connection.conversation.client_id() == client) {
                 self.handle_reset(id);

@@ -33,7 +33,8 @@ impl Histories {
         let second = now.0 as i64 / 1000;
         for (history, spike) in self.get().iter_mut().zip([execute, commit]) {
             let Some(ms) = spike.map(|it| it.as_millis() as u64) else { continue };
-            let earlier = history.samples.pop_back_if(|(at, _)| *at == second);
+            let earlier = history.samples.back().copied().filter(|&(at, _)| at == second);
+            history.samples.truncate(history.samples.len() - earlier.iter().count());
             if history.samples.len() == MAX_SAMPLES {
                 history.samples.pop_front();
             }

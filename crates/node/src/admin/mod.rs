@@ -9,6 +9,7 @@ pub mod restart;
 pub mod rewind;
 pub mod roll_call;
 pub(crate) mod supervisors;
+pub(crate) mod workers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;

@@ -7,17 +7,12 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::time::Instant;
 
 use tidemark_dpr::{ClusterId, NodeId};
-use tidemark_proto::{Event, Frames, Links, Trust, TrustedToWorker, WorkerToClient};
-use tidemark_runtime::Hub;
+use tidemark_proto::{TrustedToWorker, WorkerToClient};
 
-use super::ASK_TIMEOUT;
+use super::workers;
 use crate::{Cluster, Role};
-
-/// So that a large cluster does not use up the command's file descriptors.
-const MAX_OPEN_LINKS: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RollCallError {
@@ -74,29 +69,12 @@ pub fn without_strangers(mut cluster: Cluster) -> Result<Cluster, RollCallError>
 
 /// Asks each node's first worker. Those that are down or silent are left out.
 fn ask_workers(cluster: &Cluster) -> io::Result<BTreeMap<NodeId, (String, Option<ClusterId>)>> {
-    let mut answers = BTreeMap::new();
-    for machines in Vec::from_iter(&cluster.machines).chunks(MAX_OPEN_LINKS) {
-        let mut hub = Hub::new(None, &cluster.security(), Trust::Peer)?;
-        let (mut links, mut events, mut asked) = (Links::default(), Vec::new(), BTreeMap::new());
-        for &(&node, machine) in machines {
-            let link = links.connect(machine.address(Role::Worker(0)));
-            links.send(link, &TrustedToWorker::Identify);
-            asked.insert(link, node);
-        }
-        let deadline = Instant::now() + ASK_TIMEOUT;
-        while let Some(wait) = deadline.checked_duration_since(Instant::now())
-            && asked.keys().any(|&link| links.is_open(link))
-        {
-            hub.flush(&mut links);
-            hub.poll(&mut links, Some(wait), &mut events)?;
-            for event in events.drain(..) {
-                let Event::Received(link, bytes) = event else { continue };
-                if let Some(WorkerToClient::Identity(name, id)) = Frames(&bytes).next_message() {
-                    answers.insert(asked[&link], (name, id));
-                }
-                links.close(link);
-            }
-        }
-    }
-    Ok(answers)
+    let machines = cluster.machines.iter();
+    let firsts = Vec::from_iter(machines.map(|(&node, it)| (node, it.address(Role::Worker(0)))));
+    let answers = workers::ask(cluster, &firsts, &TrustedToWorker::Identify)?;
+    let identity = |(node, answer)| match answer {
+        WorkerToClient::Identity(name, id) => Some((node, (name, id))),
+        _ => None,
+    };
+    Ok(answers.into_iter().filter_map(identity).collect())
 }

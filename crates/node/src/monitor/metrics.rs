@@ -82,6 +82,7 @@ fn memory(registry: &mut Registry, workers: &[WorkerStatus]) {
     };
     gauge("worker_memory_bytes", "What counts toward its limit", |it| Some(it.used_bytes));
     gauge("worker_memory_limit_bytes", "Its share of max_memory, if set", |it| it.limit_bytes);
+    gauge("worker_resident_bytes", "All that its process has in memory", |it| it.resident_bytes);
     gauge("worker_followed_bytes", "What its followers take besides", |it| Some(it.followed_bytes));
     gauge("worker_memory_full", "Whether it is at that limit", |it| Some(it.is_full.into()));
 }

@@ -6,12 +6,14 @@
 //! | `/ready` | 200 if it also serves its shards, and has its copies and its vote. For a load balancer |
 //! | `/health` | 200 if the whole cluster is healthy |
 //! | `/` | the web page, which draws `/summary.json` |
+//! | `/login` | has a browser ask for the [token](login) that shows keys |
 //! | `/metrics` | OpenMetrics |
 //! | `/processes` | this node's processes, for `tidemark status` |
 //! | `/restart` | takes an [order](crate::restart_orders) from `tidemark restart` |
 //!
 //! The first three say only yes or no. Off loopback, the others need the metrics token.
 
+mod login;
 mod metrics;
 mod page;
 
@@ -20,8 +22,6 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::server::conn::http1;
@@ -33,6 +33,8 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
+use self::login::Clearance;
+use self::page::{Rates, Sources, Surveyor};
 use super::{Cluster, Config, NodeError, Process, ProcessList, Role, State};
 use crate::admin::{Admin, AdminError, Report, is_ready};
 use crate::restart_orders::{PROOF, RestartOrders, proof};
@@ -64,6 +66,8 @@ struct Monitor {
     orders: Arc<RestartOrders>,
     last_status: Remembered,
     last_health: Remembered,
+    rates: Mutex<Rates>,
+    surveyor: Surveyor,
 }
 
 /// The coordinator's latest answer to one question.
@@ -98,8 +102,9 @@ pub fn start(
         let listener = runtime.block_on(TcpListener::bind(address));
         let listener = listener.map_err(|error| NodeError::Listen { address, error })?;
         let (cluster, list, orders) = (cluster.clone(), list.clone(), orders.clone());
-        let (last_status, last_health) = Default::default();
-        let monitor = Monitor { cluster, node, list, orders, last_status, last_health };
+        let (last_status, last_health, rates, surveyor) = Default::default();
+        let monitor =
+            Monitor { cluster, node, list, orders, last_status, last_health, rates, surveyor };
         runtime.spawn(accept(listener, Arc::new(monitor)));
     }
     let serve = move || runtime.block_on(std::future::pending::<()>());
@@ -144,13 +149,14 @@ impl Monitor {
             true => (StatusCode::OK, PLAIN, "ok\n".into()),
             false => (StatusCode::SERVICE_UNAVAILABLE, PLAIN, "see `tidemark status`\n".into()),
         };
+        let clearance = login::clearance(&self.cluster, self.node, request);
         let (code, kind, body): (_, _, String) = match request.uri().path() {
             "/live" => verdict(self.processes().iter().all(|p| p.state == State::Running)),
             "/ready" => {
                 verdict(self.health().is_ok_and(|it| is_ready(self.node, &self.processes(), &it)))
             }
             "/health" => verdict(self.report(&self.config(), self.health()).is_healthy()),
-            _ if !self.admits(request) => {
+            _ if clearance == Clearance::Probes => {
                 let how = "send the output of `tidemark metrics-token` as a bearer token, or in a \
                            browser as the password of any user\n";
                 (StatusCode::UNAUTHORIZED, PLAIN, how.into())
@@ -174,11 +180,13 @@ impl Monitor {
                 JSON,
                 serde_json::to_string(&self.processes()).expect("plain data"),
             ),
-            "/summary.json" => {
-                let config = self.config();
-                let report = self.report(&config, self.status());
-                (StatusCode::OK, JSON, page::summary(&report, &config).to_string())
+            "/summary.json" => (StatusCode::OK, JSON, self.summary(clearance)),
+            "/login" if clearance < Clearance::KeyNames => {
+                let how =
+                    "log in with any name, and the output of `tidemark metrics-token --keys`\n";
+                (StatusCode::UNAUTHORIZED, PLAIN, how.into())
             }
+            "/login" => (StatusCode::SEE_OTHER, PLAIN, String::new()),
             path => match page::file(path) {
                 Some((kind, text)) => (StatusCode::OK, kind, text.into()),
                 None => (
@@ -192,6 +200,10 @@ impl Monitor {
         if code == StatusCode::UNAUTHORIZED {
             response = response.header(header::WWW_AUTHENTICATE, "Basic realm=\"Tidemark\"");
         }
+        if code == StatusCode::SEE_OTHER {
+            response = response.header(header::LOCATION, "./");
+        }
+        let response = response.header(header::CACHE_CONTROL, "no-store");
         let response = response.header(header::CONTENT_SECURITY_POLICY, ONLY_OWN_FILES);
         response.body(body.into()).expect("the headers are constants")
     }
@@ -207,22 +219,15 @@ impl Monitor {
         self.orders.give(&self.cluster, self.node).map_err(refuse)
     }
 
-    fn admits(&self, request: &Request<()>) -> bool {
-        let given = || {
-            let credentials = request.headers().get(header::AUTHORIZATION)?.to_str().ok()?;
-            match credentials.split_once(' ')? {
-                ("Bearer", token) => Some(token.to_owned()),
-                ("Basic", encoded) => {
-                    let pair = String::from_utf8(BASE64.decode(encoded).ok()?).ok()?;
-                    Some(pair.split_once(':')?.1.to_owned())
-                }
-                _ => None,
-            }
-        };
-        // Hashes compare in constant time.
-        let expected = blake3::hash(self.cluster.metrics_token().as_bytes());
-        self.cluster.machines[&self.node].listen_ip.is_loopback()
-            || given().is_some_and(|token| blake3::hash(token.as_bytes()) == expected)
+    fn summary(&self, clearance: Clearance) -> String {
+        let config = self.config();
+        let report = self.report(&config, self.status());
+        let status = report.status.as_ref();
+        let rates = status.map(|it| self.rates.lock().unwrap().update(Instant::now(), it));
+        let rates = rates.unwrap_or_default();
+        let survey = self.surveyor.survey(&self.cluster, self.node, status, &rates);
+        let shows_keys = clearance == Clearance::KeyNames;
+        page::summary(&Sources { report, config, rates, survey, shows_keys }).to_string()
     }
 
     fn processes(&self) -> Vec<Process> {

@@ -26,6 +26,7 @@ use super::copies::{Compactor, DISK_STALLED_AFTER, UnreachedHosts};
 use super::ownership::Ownership;
 use super::shard::{Duty, Shard};
 use super::subscribers::Subscribers;
+use crate::inspection::Inspector;
 use crate::load_meter::TurnMeter;
 use crate::memory::{Fullness, Usage};
 
@@ -45,6 +46,8 @@ pub(super) struct Reporter {
     demand: Demand,
     pub turns: TurnMeter,
     fullness: Fullness,
+    pub resident_bytes: Option<u64>,
+    pub inspector: Inspector,
     load: Load,
     detoured: Detoured,
     pub saved: ReportFile,
@@ -219,6 +222,7 @@ impl Reporter {
         let has_lacked = std::mem::take(has_lacked_memory);
         message.memory = Some(WorkerMemory {
             followed_bytes: ownership.followers.bytes() as u64,
+            resident_bytes: self.resident_bytes,
             ..self.fullness.review(now, used_bytes, limit_bytes, has_lacked)
         });
         message.unreached_hosts = Some(unreached.all());

@@ -71,7 +71,7 @@ impl Cluster {
                 shards: shards().map(|it| (it, Following::Warm(Position::default()))).collect(),
                 ..Followed::default()
             }),
-            memory: Some(WorkerMemory { used_bytes, limit_bytes, is_full, followed_bytes: 0 }),
+            memory: Some(WorkerMemory { used_bytes, limit_bytes, is_full, ..Default::default() }),
             ..ProgressReport::default()
         }
     }

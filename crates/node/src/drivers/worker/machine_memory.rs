@@ -6,7 +6,7 @@
 use std::fs::read_to_string;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -24,19 +24,26 @@ const GROUPS: [(&str, [&str; 3]); 2] = [
     ),
 ];
 
-pub struct MachineMemory(Arc<AtomicI64>);
+pub struct MachineMemory {
+    news: Arc<AtomicI64>,
+    /// Of this process, at the last look. It is 0 if that is unknown.
+    resident_bytes: Arc<AtomicU64>,
+}
 
 impl MachineMemory {
     /// The kernel may take milliseconds to add up a group, so a thread asks it.
     pub fn watch(node_workers: u16) -> io::Result<MachineMemory> {
         let news = Arc::new(AtomicI64::new(NO_NEWS));
-        let watcher = MachineMemory(news.clone());
+        let resident_bytes = Arc::<AtomicU64>::default();
+        let watcher = MachineMemory { news: news.clone(), resident_bytes: resident_bytes.clone() };
         thread::Builder::new().name("memory".into()).spawn(move || {
             tidemark_runtime::cores::mark_as_background();
             loop {
                 let shared = machine().into_iter().chain(groups()).min();
                 let share = shared.map(|bytes| bytes / i64::from(node_workers.max(1)));
                 let least = share.into_iter().chain(address_space()).min();
+                let resident_kib = own_kib("VmRSS:").unwrap_or(0);
+                resident_bytes.store(resident_kib as u64 * 1024, Ordering::Relaxed);
                 news.store(least.unwrap_or(NO_NEWS), Ordering::Relaxed);
                 thread::sleep(LOOK_EVERY);
             }
@@ -47,9 +54,13 @@ impl MachineMemory {
     /// This worker's share of what is spare, once for each look. It is negative if too much is in use.
     #[inline]
     pub fn take_spare_bytes(&self) -> Option<i64> {
-        (self.0.load(Ordering::Relaxed) != NO_NEWS)
-            .then(|| self.0.swap(NO_NEWS, Ordering::Relaxed))
+        (self.news.load(Ordering::Relaxed) != NO_NEWS)
+            .then(|| self.news.swap(NO_NEWS, Ordering::Relaxed))
             .filter(|&bytes| bytes != NO_NEWS)
+    }
+
+    pub fn resident_bytes(&self) -> Option<u64> {
+        Some(self.resident_bytes.load(Ordering::Relaxed)).filter(|&bytes| bytes > 0)
     }
 }
 
@@ -90,8 +101,11 @@ fn group(dir: &Path, [limit, used, cached]: [&str; 3]) -> Option<i64> {
 
 fn address_space() -> Option<i64> {
     let limit_bytes = i64::try_from(getrlimit(Resource::As).current?).ok()?;
-    let used_kib = number_after(&read_to_string("/proc/self/status").ok()?, "VmSize:")?;
-    Some(spare(limit_bytes, used_kib * 1024))
+    Some(spare(limit_bytes, own_kib("VmSize:")? * 1024))
+}
+
+fn own_kib(label: &str) -> Option<i64> {
+    number_after(&read_to_string("/proc/self/status").ok()?, label)
 }
 
 #[cfg(test)]

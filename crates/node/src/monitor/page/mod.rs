@@ -2,22 +2,42 @@
 //!
 //! The summary has no more than a screen can show, however many shards and problems there are.
 
+mod rates;
+mod survey;
+
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use indexmap::IndexMap;
 use serde_json::{Value, json};
 use tidemark_dpr::NodeId;
-use tidemark_proto::{ClusterStatus, Latencies, RollbackStatus, ShardStatus};
+use tidemark_proto::{
+    ClusterStatus, HotKey, Latencies, RollbackStatus, ShardStatus, WorkerId, WorkerMemory,
+};
 
+pub use self::rates::Rates;
+use self::survey::Survey;
+pub use self::survey::Surveyor;
 use crate::admin::Report;
 use crate::admin::holdup::{Finding, Holdup, findings, verdict};
-use crate::{Config, NodeConfig};
+use crate::{Config, NodeConfig, State};
 
 const MAX_PROBLEMS: usize = 12;
 /// Of the shards that have one problem.
 const MAX_RUNS: usize = 8;
 /// Of the chart of versions. Past this many shards, neighbours share a column.
 const MAX_COLUMNS: usize = 256;
+const MAX_BUSIEST_SHARDS: usize = 3;
+const MAX_WORKERS: usize = 16;
+
+pub struct Sources {
+    pub report: Report,
+    pub config: Config,
+    /// By shard.
+    pub rates: Vec<Option<u64>>,
+    pub survey: Survey,
+    pub shows_keys: bool,
+}
 
 /// The media type and the text of one of the page's files.
 pub fn file(path: &str) -> Option<(&'static str, &'static str)> {
@@ -29,7 +49,13 @@ pub fn file(path: &str) -> Option<(&'static str, &'static str)> {
     }
 }
 
-pub fn summary(report: &Report, config: &Config) -> Value {
+pub fn summary(sources: &Sources) -> Value {
+    let Sources { report, survey, shows_keys, .. } = sources;
+    let own = report.processes.iter().filter(|it| it.state == State::Paused);
+    let paused = BTreeSet::from_iter(own.filter_map(|it| it.node).chain(survey.paused.clone()));
+    // The status is newer than the survey.
+    let committed = report.shards().iter().fold(0, |sum: u64, it| sum.wrapping_add(it.committed.0));
+    let last_commit = survey.last_commit.filter(|it| it.versions >= committed);
     let problems = &report.problems;
     let mut kinds = IndexMap::<_, Vec<_>>::new();
     problems.iter().for_each(|it| kinds.entry(kind_of(it)).or_default().push(it));
@@ -41,8 +67,26 @@ pub fn summary(report: &Report, config: &Config) -> Value {
         "healthy": report.is_healthy(),
         "problems": kinds.values().take(MAX_PROBLEMS).map(describe).collect::<Value>(),
         "more_problems": kinds.values().skip(MAX_PROBLEMS).map(Vec::len).sum::<usize>(),
-        "cluster": report.status.as_ref().map(|status| cluster(status, config)),
+        "paused": paused,
+        "no_commit_ms": last_commit.map(|it| it.age.as_millis() as u64),
+        "hot_keys": shows_keys.then(|| survey.hot_keys.iter().map(hot_key).collect::<Value>()),
+        "cluster": report.status.as_ref().map(|status| cluster(status, sources, &paused)),
     })
+}
+
+/// Bytes that would not show, or would change how the rest is shown, are escaped.
+fn hot_key(HotKey { calls, shard, database, key }: &HotKey) -> Value {
+    let mut name = String::new();
+    for chunk in key.utf8_chunks() {
+        for letter in chunk.valid().chars() {
+            match letter {
+                '"' | '\'' => name.push(letter),
+                _ => name.extend(letter.escape_debug()),
+            }
+        }
+        name.extend(chunk.invalid().escape_ascii().map(char::from));
+    }
+    json!({"name": name, "database": database, "shard": shard, "calls": calls})
 }
 
 /// Keeps only the start of a long list of shards.
@@ -83,7 +127,8 @@ fn advice(problem: &str) -> &'static str {
     }
 }
 
-fn cluster(status: &ClusterStatus, config: &Config) -> Value {
+fn cluster(status: &ClusterStatus, sources: &Sources, paused: &BTreeSet<NodeId>) -> Value {
+    let Sources { config, rates, .. } = sources;
     // A silent worker's last word on a shard may no longer be so.
     let silent: BTreeSet<_> =
         status.workers.iter().filter(|it| !it.is_up).map(|it| it.worker).collect();
@@ -98,21 +143,24 @@ fn cluster(status: &ClusterStatus, config: &Config) -> Value {
         "verdict": verdict(status, None),
         "shards": status.shards.len(),
         "serving": serving,
-        "columns": findings.chunks(shards_in_a_column).map(column).collect::<Value>(),
+        "columns": findings.chunks(shards_in_a_column).map(|it| column(it, rates)).collect::<Value>(),
+        "busiest": busiest(status, rates),
+        "workers": status.workers.iter().filter(|it| it.memory.is_some()).count(),
+        "fullest": fullest(status),
         "keys": status.keys,
         "memory_bytes": (serving == status.shards.len()).then(|| memory_bytes.sum::<u64>()),
         "bounds_us": Latencies::BOUNDS_US,
         "reply_counts": status.readings.reply.counts,
         "commit_counts": status.readings.commit.counts,
         "leader": status.leader,
-        "zones": zones(status, config),
+        "zones": zones(status, config, paused),
         "lost_operations": status.lost_operations,
         "rollbacks": status.rollbacks.iter().rev().map(rollback).collect::<Value>(),
     })
 }
 
 /// A column shows the shard that is most to blame, or else the one that is furthest behind.
-fn column(members: &[Finding]) -> Value {
+fn column(members: &[Finding], rates: &[Option<u64>]) -> Value {
     let worst =
         members.iter().min_by_key(|it| (it.holdup.min(Holdup::Waiting), it.shard.committed));
     let Finding { shard, holdup, .. } = worst.expect("a column has a shard");
@@ -127,18 +175,50 @@ fn column(members: &[Finding]) -> Value {
     json!({
         "shard": shard, "node": placement.owner, "state": state,
         "versions": [committed, persisted, version], "operations": operations.sum::<Option<u64>>(),
+        "rate": members.iter().filter_map(|it| Some((rates[it.shard.shard.index()]?, it.shard.shard))).max(),
     })
 }
 
+/// Each as a shard, its node and its rate.
+fn busiest(status: &ClusterStatus, rates: &[Option<u64>]) -> Value {
+    let shards = status.shards.iter().zip(rates).filter(|&(_, &rate)| rate > Some(0));
+    let mut shards = Vec::from_iter(shards.map(|(it, rate)| (it.shard, it.placement.owner, rate)));
+    shards.sort_by_key(|&(.., rate)| Reverse(rate));
+    json!(shards[..shards.len().min(MAX_BUSIEST_SHARDS)])
+}
+
+/// The workers that are nearest to their limits, or have most. They are in order of their ids, so rows stay put.
+fn fullest(status: &ClusterStatus) -> Value {
+    let known = status.workers.iter().filter_map(|it| Some((it.worker, it.memory?)));
+    let mut workers = Vec::from_iter(known);
+    workers.sort_by_key(|&(_, WorkerMemory { used_bytes, limit_bytes, is_full, .. })| {
+        let share = limit_bytes.map(|limit| used_bytes.saturating_mul(1000) / limit.max(1));
+        Reverse((is_full, share, used_bytes))
+    });
+    workers.truncate(MAX_WORKERS);
+    workers.sort_by_key(|&(worker, _)| worker);
+    let row = |(worker, memory): (WorkerId, WorkerMemory)| {
+        json!({
+            "node": worker.node, "index": worker.index, "is_full": memory.is_full,
+            "used": memory.used_bytes, "limit": memory.limit_bytes, "resident": memory.resident_bytes,
+        })
+    };
+    workers.into_iter().map(row).collect()
+}
+
 /// Each zone's nodes, as an id, a state and a number of shards.
-fn zones(status: &ClusterStatus, config: &Config) -> Value {
+fn zones(status: &ClusterStatus, config: &Config, paused: &BTreeSet<NodeId>) -> Value {
+    let sick = status.workers.iter().filter(|it| it.out_for.is_some());
+    let sick = BTreeSet::from_iter(sick.map(|it| it.worker.node));
     let mut owned = BTreeMap::<NodeId, usize>::new();
     status.shards.iter().for_each(|it| *owned.entry(it.placement.owner).or_default() += 1);
     let mut zones = IndexMap::<_, Vec<_>>::new();
     for NodeConfig { id: node, zone, .. } in &config.nodes {
         let state = match () {
+            () if paused.contains(node) => "paused",
             () if status.draining.contains(node) => "draining",
             () if !status.nodes_up.contains(*node) => "silent",
+            () if sick.contains(node) => "sick",
             () => "up",
         };
         let shards = owned.get(node).copied().unwrap_or(0);
@@ -150,7 +230,8 @@ fn zones(status: &ClusterStatus, config: &Config) -> Value {
 fn rollback(it: &RollbackStatus) -> Value {
     json!({
         "worldline": it.worldline, "at_ms": it.at, "cause": it.cause,
-        "failed_shards": it.failed_shards,
+        "failed_shards": it.failed_shards, "lost_operations": it.lost_operations,
+        "sessions": it.sessions,
     })
 }
 

@@ -6,6 +6,7 @@ const CHART_MS = 120_000;
 const RATE_MS = 2000;
 // A chart has a gap wherever no summary came for this many polls.
 const MAX_MISSED_POLLS = 5;
+const NOTABLE_LULL_MS = 2000;
 const LEAST_VERSIONS_SHOWN = 16;
 // With more machines each is a small square, and only this many of a zone's troubled ones are named.
 const MAX_LABELLED_NODES = 24, MAX_NAMED_IN_A_ZONE = 3;
@@ -22,6 +23,10 @@ const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignif
 const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;
 const round = (n) => Number(n.toPrecision(2));
 const time = (us) => (us < 1e3 ? `${round(us)} µs` : us < 1e6 ? `${round(us / 1e3)} ms` : `${round(us / 1e6)} s`);
+function duration(ms) {
+  const [unit, each] = [["days", 86_400_000], ["h", 3_600_000], ["min", 60_000]].find(([, each]) => ms >= 2 * each) ?? ["s", 1000];
+  return `${Math.floor(ms / each)} ${unit}`;
+}
 // A histogram says only which bucket a time is in. Its last has no bound, and is drawn at twice the one before.
 const bucket = (us) => (us > shown.bounds_us.at(-1) ? `over ${time(us / 2)}` : `≤ ${time(us)}`);
 // A large cluster's status is more work for its leader.
@@ -167,16 +172,16 @@ function showMachines({ zones, leader }) {
     const title = `node ${id}: ${facts.filter(Boolean).join(", ")}`;
     return element(isSmall ? "i" : "span", isSmall ? "" : title, { className: state, title });
   };
-  const row = (nodes, isSmall) => {
+  const group = (nodes, isSmall) => {
     const tiles = element("div", "", { className: isSmall ? "small" : "" });
     tiles.append(...nodes.map((node) => tile(node, isSmall)));
     return tiles;
   };
   update("zones", [zones, leader], () => zones.flatMap(({ name, nodes }) => {
-    if (!isMany) return name === null ? [row(nodes)] : [element("h3", `zone ${name}`), row(nodes)];
+    if (!isMany) return name === null ? [group(nodes)] : [element("h3", `zone ${name}`), group(nodes)];
     const title = `${name === null ? "" : `zone ${name}: `}${[count(nodes.length, "node"), ...troubles(nodes)].join(", ")}`;
     const troubled = nodes.filter(([, state]) => state !== "up");
-    return [element("h3", title), row(nodes, true), row(troubled.slice(0, MAX_NAMED_IN_A_ZONE))];
+    return [element("h3", title), group(nodes, true), group(troubled.slice(0, MAX_NAMED_IN_A_ZONE))];
   }));
 }
 
@@ -186,22 +191,89 @@ function lostZones({ zones }) {
   return lost.map(({ name, nodes }) => ({ what: `All ${nodes.length} nodes of zone ${name} are silent.`, advice: "Check its power and its network." }));
 }
 
+function row(cells, className = "") {
+  const row = element("tr", "", { className });
+  for (const cell of cells) row.appendChild(element("td", "")).append(cell);
+  return row;
+}
+
 function showRollbacks({ rollbacks, lost_operations }) {
-  $("lost").textContent = rollbacks.length ? `In all, clients have reported ${count(lost_operations, "operation")} lost.` : "";
+  $("lost").textContent = rollbacks.length ? `In all, at least ${count(lost_operations, "answered operation")} lost. A session counts once it is next used.` : "";
   [$("rollbacks").hidden, $("no-rollbacks").hidden] = [!rollbacks.length, rollbacks.length > 0];
-  update("#rollbacks tbody", rollbacks, () => rollbacks.map(({ at_ms, cause, failed_shards }) => {
-    const cells = [new Date(at_ms).toLocaleString(), cause || "An earlier leader's log has the cause.", failed_shards.toLocaleString("en")];
-    const row = element("tr", "");
-    row.append(...cells.map((text) => element("td", text)));
-    return row;
+  update("#rollbacks tbody", rollbacks, () => rollbacks.map(({ at_ms, cause, failed_shards, lost_operations, sessions }) => {
+    const cost = [
+      lost_operations !== null && `${count(lost_operations, "operation")} lost`,
+      sessions !== null && `${count(sessions, "session")} told`,
+      `${count(failed_shards, "shard")} reloaded`,
+    ];
+    return row([new Date(at_ms).toLocaleString(), cause || "An earlier leader's log has the cause.", cost.filter(Boolean).join(", ")]);
   }));
 }
 
-function show({ healthy, problems, more_problems, cluster }) {
+// Where shards share a column, it has the busiest one's rate.
+function drawRates({ columns, shards, busiest }) {
+  const { pen, width, height, colour } = surface("rates");
+  const most = Math.max(1, ...columns.map(({ rate }) => rate?.[0] ?? 0));
+  const floor = height - 18, step = width / columns.length, gap = step >= 5 ? 1 : 0;
+  pen.fillStyle = colour("committed");
+  for (const [at, { rate }] of columns.entries()) {
+    const tall = rate ? Math.max(1, (rate[0] / most) * (floor - 18)) : 0;
+    pen.fillRect(at * step, floor - tall, step - gap, tall);
+  }
+  pen.fillStyle = colour("faint");
+  if (busiest.length) pen.fillText(`highest: ${compact.format(most)}`, 0, 12);
+  pen.fillText("shard 0", 0, height - 3);
+  Object.assign(pen, { textAlign: "right" }).fillText(`shard ${shards - 1}`, width, height - 3);
+  const named = busiest.map(([shard, node, rate]) => `shard ${shard} on node ${node} (${compact.format(rate)})`);
+  $("busiest").textContent = named.length ? `Busiest: ${named.join(", ")}.` : "";
+}
+
+$("rates").onpointermove = ({ offsetX, target }) => {
+  const rate = shown?.columns[Math.floor((offsetX / target.clientWidth) * shown.columns.length)]?.rate;
+  target.title = rate ? `shard ${rate[1]}: ${rate[0].toLocaleString("en")} a second` : "";
+};
+
+// It is null for a reader who may not see them.
+function showKeys(keys) {
+  [$("login").hidden, $("no-keys").hidden, $("keys").hidden] = [keys !== null, keys?.length !== 0, !keys?.length];
+  update("#keys tbody", keys, () => (keys ?? []).map(({ name, database, shard, calls }) =>
+    row([database ? `${name} (database ${database})` : name, shard, compact.format(calls)])));
+}
+
+function showWorkers({ fullest, workers }) {
+  const most = Math.max(1, ...fullest.map(({ used }) => used));
+  update("#workers tbody", fullest, () => fullest.map(({ node, index, used, limit, resident, is_full }) => {
+    // Past 7/8 the leader tries to make room.
+    const scale = limit === null ? { max: most } : { max: limit, low: (limit * 7) / 8, high: (limit * 15) / 16, optimum: 0 };
+    const sizes = [bytes(used), limit === null ? "none" : bytes(limit), resident === null ? "–" : bytes(resident)];
+    return row([`${node}/${index}${is_full ? " full" : ""}`, element("meter", "", { ...scale, value: used }), ...sizes], is_full ? "alarm" : "");
+  }));
+  $("more-workers").textContent = workers > fullest.length ? `These are the fullest of ${workers.toLocaleString("en")}.` : "";
+}
+
+// As in "Nodes 3, 5 and 9 more are".
+function nodesAre(ids) {
+  const more = ids.length - MAX_NAMED_IN_A_ZONE;
+  return ids.length === 1 ? `Node ${ids[0]} is` : `Nodes ${ids.slice(0, MAX_NAMED_IN_A_ZONE).join(", ")}${more > 0 ? ` and ${more} more` : ""} are`;
+}
+
+function ailingNodes(paused, cluster) {
+  const sick = nodesIn(cluster?.zones ?? []).filter(([, state]) => state === "sick").map(([id]) => id);
+  return [
+    paused.length && { what: `${nodesAre(paused)} paused.`, advice: "Look for a stop signal, a debugger or a frozen container." },
+    sick.length && { what: `${nodesAre(sick)} sick: slow, or often pausing.`, advice: "Shards come back once it has been well for a while." },
+  ].filter(Boolean);
+}
+
+function show({ healthy, problems, more_problems, paused = [], no_commit_ms, hot_keys, cluster }) {
   Object.assign($("health"), { textContent: healthy ? "Healthy" : "Not healthy", className: healthy ? "good" : "bad" });
   document.title = `Tidemark: ${$("health").textContent.toLowerCase()}`;
   if (more_problems) problems.push({ what: `And ${more_problems} more.`, advice: "Run tidemark status." });
   if (cluster) problems.unshift(...lostZones(cluster));
+  problems.unshift(...ailingNodes(paused, cluster));
+  // A cluster that nobody writes to commits nothing either.
+  const lull = no_commit_ms >= NOTABLE_LULL_MS ? `Nothing has committed for ${duration(no_commit_ms)}.` : "";
+  Object.assign($("lull"), { textContent: lull, className: healthy ? "" : "alarm" });
   update("problems", problems, () => problems.map(({ what, others, advice }) => {
     const like = others ? `, and ${others.toLocaleString("en")} more like it` : "";
     const item = element("li", `${what[0].toUpperCase()}${what.slice(1).replace(/\.$/, "")}${like}.`);
@@ -221,6 +293,9 @@ function show({ healthy, problems, more_problems, cluster }) {
   [shown, shownAt] = [cluster, new Date()];
   drawVersions(cluster);
   Object.entries({ rate: compact.format, reply: bucket, commit: bucket, memory: bytes }).forEach((it) => drawChart(...it));
+  drawRates(cluster);
+  showKeys(hot_keys);
+  showWorkers(cluster);
   showMachines(cluster);
   showRollbacks(cluster);
 }

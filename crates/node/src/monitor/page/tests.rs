@@ -1,8 +1,9 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tidemark_dpr::{Incarnation, ShardId, Version, WorldLine};
+use tidemark_dpr::{Epoch, Incarnation, ShardId, Version, WorldLine};
 use tidemark_proto::{
-    Copies, Member, NodeSet, Phase, Placement, Settings, ShardState, Stage, WorkerId, WorkerStatus,
+    Copies, LastCommit, Member, NodeSet, Phase, Placement, Settings, ShardState, Stage, WorkerId,
+    WorkerStatus,
 };
 
 use super::*;
@@ -71,13 +72,18 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
 }
 
 fn summary_of(status: ClusterStatus) -> Value {
+    summary_with(status, vec![Some(1 << 30); SHARDS], Survey::default())
+}
+
+fn summary_with(status: ClusterStatus, rates: Vec<Option<u64>>, survey: Survey) -> Value {
     let node = |id: u16| NodeConfig {
         id: NodeId(id),
         zone: Some(tidemark_proto::Zone((id * 3 / NODES).to_string())),
         ..NodeConfig::default()
     };
     let config = Config { nodes: (0..NODES).map(node).collect(), ..Config::default() };
-    let summary = summary(&Report::at_node(NodeId(0), &config, Vec::new(), Ok(status)), &config);
+    let report = Report::at_node(NodeId(0), &config, Vec::new(), Ok(status));
+    let summary = summary(&Sources { report, config, rates, survey, shows_keys: true });
     let bytes = summary.to_string().len();
     assert!(bytes < 64 << 10, "the summary has {bytes} bytes");
     summary
@@ -121,4 +127,50 @@ fn a_silent_node_is_a_problem_even_once_it_has_no_shard_unless_it_is_drained() {
     assert_eq!(summary_of(status.clone())["healthy"], false);
     status.draining.push(NodeId(777));
     assert_eq!(summary_of(status)["healthy"], true);
+}
+
+#[test]
+fn one_busy_shard_among_thousands_is_named_and_only_a_few_workers_are_asked_for_keys() {
+    let (mut status, mut rates, start) = (status(|_| false), Rates::default(), Instant::now());
+    status.workers.iter_mut().for_each(|it| it.member.address.set_port(it.worker.node.0));
+    assert_eq!(rates.update(start, &status), [None; SHARDS]);
+    for (index, shard) in status.shards.iter_mut().enumerate() {
+        let state = shard.state.as_mut().unwrap();
+        state.operations += if index == 5432 { 9000 } else { 200 };
+        // It has been loaded again, and so has its count.
+        state.epoch = if index == 7 { Epoch(state.epoch.0 + 1) } else { state.epoch };
+    }
+    let rates = rates.update(start + Duration::from_secs(2), &status);
+    assert_eq!([rates[6], rates[7], rates[5432]], [Some(100), None, Some(4500)]);
+    let asked = survey::busiest_workers(&status, &rates);
+    assert_eq!((asked.len(), asked[0].port()), (16, 432));
+    let cluster = &summary_with(status, rates, Survey::default())["cluster"];
+    assert_eq!(cluster["busiest"][0], json!([5432, 432, 4500]));
+    assert_eq!(cluster["columns"][5432 / 32]["rate"], json!([4500, 5432]));
+}
+
+#[test]
+fn the_worker_that_is_nearest_its_limit_is_shown_and_a_sick_or_paused_node_is_marked() {
+    let mut status = status(|node| node == NodeId(2));
+    for it in &mut status.workers {
+        let (used_bytes, limit) = if it.worker.node.0 == 900 { (90, 100) } else { (500, 1000) };
+        it.memory =
+            Some(WorkerMemory { used_bytes, limit_bytes: Some(limit), ..Default::default() });
+    }
+    status.workers[1].out_for = Some(Duration::from_secs(40));
+    let survey = Survey { paused: [NodeId(2)].into(), ..Survey::default() };
+    let cluster = &summary_with(status, vec![None; SHARDS], survey)["cluster"];
+    assert_eq!((&cluster["fullest"][15]["node"], &cluster["workers"]), (&json!(900), &json!(1000)));
+    assert_eq!([0, 1, 2].map(|it| &cluster["zones"][0]["nodes"][it][1]), ["up", "sick", "paused"]);
+}
+
+#[test]
+fn the_time_without_a_commit_is_dropped_once_the_leader_has_a_later_cut() {
+    let versions = (VERSION - 2) * SHARDS as u64;
+    let shown = [versions, versions - 1].map(|versions| {
+        let last_commit = Some(LastCommit { versions, age: Duration::from_secs(12) });
+        let survey = Survey { last_commit, ..Survey::default() };
+        summary_with(status(|_| false), vec![None; SHARDS], survey)["no_commit_ms"].as_u64()
+    });
+    assert_eq!(shown, [Some(12_000), None]);
 }
