@@ -69,7 +69,9 @@ impl<T> Core<T> {
         let mut traffic = std::mem::take(&mut self.own_hops.traffic);
         traffic.ends = self.peers.take_count_of_answered();
         // Reading the replies costs about as much as writing the requests.
-        traffic.busy = self.links.take_writing_time() * 2;
+        let spent = self.links.take_writing_time() * 2;
+        // Workers that ask for gaps have found packets dear, though the cost may not fall on this thread.
+        traffic.busy = if 2 * self.peers.count_of_paced() > traffic.ends { span } else { spent };
         self.own_hops.period_began = now;
         self.own_hops.choice.judge(traffic, span, || self.peers.count());
         match self.own_hops.group_size() {

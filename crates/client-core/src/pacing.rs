@@ -46,6 +46,10 @@ pub struct Allowance {
 }
 
 impl Allowance {
+    pub fn has_gap(&self) -> bool {
+        !self.grant.gap.is_zero()
+    }
+
     fn opens_at(&self, turn: u64) -> Time {
         let (last_turn, sent_at) = self.batch;
         if turn == last_turn { self.paid_at } else { self.paid_at.max(sent_at + self.grant.gap) }

@@ -334,6 +334,13 @@ impl Peers {
         self.peers.iter_mut().map(|(_, it)| usize::from(std::mem::take(&mut it.has_answered))).sum()
     }
 
+    pub fn count_of_paced(&self) -> usize {
+        self.peers
+            .iter()
+            .filter(|(_, it)| it.allowance.as_ref().is_some_and(|it| it.has_gap()))
+            .count()
+    }
+
     #[inline]
     pub fn count(&self) -> usize {
         self.peers.len()

@@ -45,6 +45,7 @@ impl Worker {
             self.stop_forwarding_without_lease(now);
             self.close_broken_channels(now.time);
             self.publish_tail();
+            self.trunks.channels.space_packets(self.cx.grants.packet_gap());
             self.trunks.channels.tick(now.time, &mut self.cx.links);
         }
     }

@@ -4,6 +4,8 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use tidemark_client_core::{Failure, Mode};
+use tidemark_dpr::probe;
+use tidemark_proto::channels::HopLimits;
 use tidemark_proto::{Grant, Link, WorkerToClient};
 
 use crate::script::{Script, ran};
@@ -84,4 +86,22 @@ fn a_request_that_times_out_behind_a_grant_has_not_run_and_other_workers_do_not_
     assert_eq!(script.one_sent().request.shard.0, 1);
     script.pass(10);
     assert_eq!(script.failure(), Failure::NotRun);
+}
+
+#[test]
+fn a_client_with_time_to_spare_chooses_two_hops_only_if_its_workers_ask_for_gaps() {
+    for gap_ms in [0, 4] {
+        let ((), reached) = probe::observe(None, || {
+            let (mut script, _) = granted(gap_ms, 0);
+            let period = Duration::from_millis(20);
+            let limits =
+                HopLimits { period, ends: 1, workers: 2, packets_per_s: 0, ..Default::default() };
+            script.core.set_hop_limits(limits);
+            for _ in 0..2 {
+                sent_in_each_ms(&mut script, |ms| usize::from(ms % 5 == 0), 20);
+                script.core.tick(script.now);
+            }
+        });
+        assert_eq!(reached.contains_key("hops: a client chooses two"), gap_ms > 0);
+    }
 }

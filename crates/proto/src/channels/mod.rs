@@ -158,6 +158,11 @@ impl Channels {
         }
     }
 
+    /// For a worker, before each round. From then on rounds take this long for each packet in them.
+    pub fn space_packets(&mut self, each: Duration) {
+        self.rounds.follow(each * self.rounds.waiting.len() as u32);
+    }
+
     /// When to [`tick`](Self::tick) and [`poll_broken`](Self::poll_broken).
     #[inline]
     pub fn next_deadline(&self) -> Option<Time> {

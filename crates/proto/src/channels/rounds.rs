@@ -3,6 +3,9 @@
 //! A write costs 5 µs on one network and ten times as much on another, so no fixed interval suits
 //! both. The gap after a round is a multiple of the time that rounds take to write.
 //!
+//! That time leaves out what a packet costs beyond the process, as in a virtual network's tunnels. So a worker
+//! whose network is late also spaces its packets as it asks its clients to.
+//!
 //! A client may have few trunks, and so cheap rounds, while its entries read from many like it. So it also
 //! writes no more often than they say that they do.
 
@@ -23,14 +26,14 @@ pub(super) struct Rounds {
     /// Writing takes about one part in so many of the loop's time.
     parts: u32,
     gap: Duration,
-    /// The mean of the gaps that entries have lately given.
-    entries_gap: Duration,
+    /// What the network allows. For a client it is the mean of the gaps that its entries have lately given.
+    least_gap: Duration,
     due: Time,
 }
 
 impl Rounds {
     pub fn new(parts: u32) -> Rounds {
-        Rounds { waiting: Vec::new(), parts, gap: MIN_GAP, entries_gap: MIN_GAP, due: Time(0) }
+        Rounds { waiting: Vec::new(), parts, gap: MIN_GAP, least_gap: MIN_GAP, due: Time(0) }
     }
 
     #[inline]
@@ -44,14 +47,32 @@ impl Rounds {
             let wanted = (time * self.parts).clamp(MIN_GAP, MAX_GAP);
             self.gap = (self.gap * (SMOOTHING - 1) + wanted) / SMOOTHING;
         }
-        self.due = now + self.gap.max(self.entries_gap);
+        self.due = now + self.gap();
     }
 
     pub fn gap(&self) -> Duration {
-        self.gap
+        self.gap.max(self.least_gap)
     }
 
-    pub fn follow(&mut self, entrys_gap: Duration) {
-        self.entries_gap = (self.entries_gap * 3 + entrys_gap.min(MAX_GAP)) / 4;
+    pub fn follow(&mut self, allowed_gap: Duration) {
+        self.least_gap = (self.least_gap * 3 + allowed_gap.min(MAX_GAP)) / 4;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cheap_rounds_keep_to_what_the_network_allows_and_quicken_when_it_recovers() {
+        let mut rounds = Rounds::new(8);
+        let mut settle_at = |allowed_ms| {
+            for _ in 0..40 {
+                rounds.follow(Duration::from_millis(allowed_ms));
+                rounds.begin(Time(0), Some(Duration::from_micros(10)));
+            }
+            (rounds.due - Time(0)).as_secs_f64() * 1e3
+        };
+        assert_eq!([12, 500, 0].map(|it| settle_at(it).round()), [12.0, 20.0, 1.0]);
     }
 }

@@ -106,6 +106,15 @@ impl Grants {
         self.gap
     }
 
+    /// How far apart the batches of all links together must be.
+    pub fn packet_gap(&self) -> Duration {
+        if self.gap.is_zero() {
+            Duration::ZERO
+        } else {
+            Duration::from_secs_f64(1.0 / self.allowed_batches_per_s())
+        }
+    }
+
     #[cfg(test)]
     pub fn set_gap(&mut self, gap: Duration) {
         self.gap = gap;
@@ -215,13 +224,17 @@ impl Grants {
         (links, busiest, total)
     }
 
-    /// In whole milliseconds, so a few links are given none.
-    fn gap_among(&self, links: usize) -> Duration {
+    fn allowed_batches_per_s(&self) -> f64 {
         let mut delays = self.delays;
         delays.sort_unstable();
         let most = self.limits.max_batches_per_s;
         let lateness = delays[delays.len() / 2].div_duration_f64(BATCHES_HALVED_AT);
-        let allowed_per_s = most * LEAST_SHARE_OF_BATCHES.max(1.0 / (1.0 + lateness.powi(2)));
+        most * LEAST_SHARE_OF_BATCHES.max(1.0 / (1.0 + lateness.powi(2)))
+    }
+
+    /// In whole milliseconds, so a few links are given none.
+    fn gap_among(&self, links: usize) -> Duration {
+        let allowed_per_s = self.allowed_batches_per_s();
         // A gap lowers the rate, so it stays until that is well below the bound.
         let needed_from = if self.gap.is_zero() { allowed_per_s } else { allowed_per_s / 3.0 };
         let gap_ms = (1000.0 * links as f64 / allowed_per_s) as u64;
