@@ -3,6 +3,7 @@
 mod common;
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -536,15 +537,23 @@ fn a_restore_may_pass_the_memory_limit_a_little_but_not_by_far() {
 }
 
 /// Chains that move an item and its price between players at random, many of which are refused.
+/// Half of the traders name theirs, and list those that run.
 fn trade_in_chains(client: &mut Client, trader: usize, round: usize) -> RedisResult<()> {
     let (buyer, seller) = ((trader * 7 + round) % ACCOUNTS, (trader + round * 5) % ACCOUNTS);
     let mut pipe = redis::pipe();
-    pipe.cmd("CHAIN").arg((3, "DEBIT", format!("gold:{buyer}"), 1));
+    pipe.cmd("CHAIN");
+    if trader.is_multiple_of(2) {
+        pipe.arg(("ONCE", format!("order:{trader}:{round}"), 3600));
+    }
+    pipe.arg((3, "DEBIT", format!("gold:{buyer}"), 1));
     pipe.arg((3, "DEBIT", format!("items:{seller}"), 1 + round % 3));
     pipe.arg((3, "INCRBY", format!("gold:{seller}"), 1));
     pipe.arg((3, "INCRBY", format!("items:{buyer}"), 1 + round % 3));
     pipe.arg((3, "INCRBY", format!("bought:{buyer}"), 1));
     pipe.arg((3, "INCRBY", format!("sold:{seller}"), 1));
+    if trader.is_multiple_of(2) {
+        pipe.arg((3, "SADD", "orders", format!("order:{trader}:{round}")));
+    }
     let is_refusal = |error: &redis::RedisError| error.to_string().contains("INSUFFICIENT");
     pipe.exec(&mut client.0).or_else(|error| if is_refusal(&error) { Ok(()) } else { Err(error) })
 }
@@ -580,6 +589,9 @@ fn every_chain_in_a_backup_is_whole_or_paid_back_on_any_number_of_shards() {
         };
         assert_eq!([total("gold"), total("items")], [20, 5].map(|each| each * ACCOUNTS as u64));
         assert_eq!(total("bought"), total("sold"));
+        let mut names: BTreeSet<String> = client.call("KEYS order:*").unwrap();
+        names.retain(|name| client.call::<String>(&format!("GET {name}")).unwrap().contains("\n*"));
+        assert_eq!(names, client.call("SMEMBERS orders").unwrap());
         client.call::<()>("FLUSHALL").unwrap();
         unfinished += u32::from(restore.output().contains("unfinished chains"));
         if unfinished == 2 {

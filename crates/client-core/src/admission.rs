@@ -133,6 +133,7 @@ impl<T> Core<T> {
             waits_since: None,
             was_deferred: false,
             was_doubted: false,
+            is_behind_name: false,
             may_be_undone: false,
             is_plain: mode == Mode::Plain,
             on_deferral,

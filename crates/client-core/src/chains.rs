@@ -1,4 +1,4 @@
-//! A chain's request. Its first step's shard drives it, so the client only waits.
+//! A chain's request. Its home drives it, so the client only waits.
 //!
 //! That shard answers at once with the chain's number, and the request is parked. The reply follows
 //! when the chain closes, and is held until that is committed. If the link breaks, the shard moves or
@@ -7,7 +7,6 @@
 use std::num::NonZeroU32;
 
 use siphasher::sip128::SipHasher24;
-use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ChainNumber, ClientId, Edge, Session, SessionId, ShardId, Time, WorldLine};
 use tidemark_proto::{ChainClosed, ClientToWorker, ONE_CHAIN_CLAIM, TokenClaim};
@@ -25,12 +24,6 @@ pub(super) fn one_chain_claim(client: ClientId, session: &Session, run: &Run) ->
     let name = SipHasher24::new_with_key(&client.0.to_le_bytes()).hash(words.as_flattened());
     let made_in = session.worldline();
     TokenClaim { session: SessionId(name.as_u128()), number: ONE_CHAIN_CLAIM, made_in }
-}
-
-/// Whether a chain's check found a worker short of memory. With no token that takes no number, just as
-/// when the home is short of it.
-pub(super) fn lacked_memory(reply: &[u8]) -> bool {
-    matches!(Reader::new(reply).next(), Ok(Item::Error(error)) if error.starts_with("OOM "))
 }
 
 impl<T> Core<T> {
@@ -65,17 +58,34 @@ impl<T> Core<T> {
             run.unanswered_in = Some(worldline);
         }
         if let Some(number) = ChainNumber::in_receipt(body) {
+            run.is_behind_name = false;
             return self.park(key, Until::Closed(at.shard, number, worldline));
         }
         run.held = Some(Box::new(Held { worldline, at, replies: Replies::from_slice(body) }));
         self.advance(now, key);
     }
 
+    /// A request has not run, since an open chain has its name. It is sent again when that closes.
+    #[cold]
+    pub(super) fn await_name(
+        &mut self,
+        now: Time,
+        key: Key,
+        (worldline, other): (WorldLine, ChainNumber),
+    ) {
+        let run = self.table[key].run();
+        run.is_behind_name = true;
+        let home = run.shard;
+        self.park(key, Until::Closed(home, other, worldline));
+        self.lanes[home.index()].served();
+        self.pump(now, home);
+    }
+
     pub(super) fn handle_chain_closed(&mut self, now: Time, closed: ChainClosed) {
         let ChainClosed { worldline, home, chain, version, reply } = closed;
         while let Some(key) = self.parked.pop(Until::Closed(home, chain, worldline)) {
             let at = Edge { shard: home, version };
-            match &reply {
+            match reply.as_ref().filter(|_| !self.table[key].run().is_behind_name) {
                 Some(reply) => self.handle_chain_reply(now, key, (worldline, at), reply),
                 None => self.advance(now, key),
             }

@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
+use tidemark_command::chain::lacked_memory;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{
-    Attempt, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Part, RanAt, SessionId, ShardId,
-    Standing, Time, Version,
+    Attempt, ChainNumber, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Part, RanAt, SessionId,
+    ShardId, Standing, Time, Version,
 };
 use tidemark_proto::{Busy, ClientToWorker, Link, Outcome, Reply, ReplyLimit, Request, TokenClaim};
 
@@ -122,7 +123,8 @@ impl<T> Core<T> {
             || (planted("chains: the answer does not wait") && pending.run().chain.is_some())
         {
             self.late_answers.forget(pending.session.id());
-            if pending.run().kind == Kind::OneChain && super::chains::lacked_memory(&held.replies) {
+            // With no token that takes no number, just as when the home is short of memory.
+            if pending.run().kind == Kind::OneChain && lacked_memory(&held.replies) {
                 return self.fail_for_memory(key);
             }
             let operations = pending.run().operations.into();
@@ -266,7 +268,10 @@ impl<T> Core<T> {
         let waits_alone = outcome == Outcome::Deferred || is_unsure;
         // A receipt in a slot's name can be found only through that slot.
         if waits_alone && !(run.kind == Kind::Native && run.is_doubtful()) {
-            return self.defer(now, shard, key);
+            return match run.chain.and(ChainNumber::in_receipt(body)) {
+                Some(other) => self.await_name(now, key, (worldline, other)),
+                None => self.defer(now, shard, key),
+            };
         }
         let busy = if let Outcome::Busy(why) = outcome { Some(why) } else { None };
         if let Some(why) = busy.or((waits_alone || is_behind).then_some(Busy::NotServing)) {

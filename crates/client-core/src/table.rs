@@ -73,6 +73,8 @@ pub struct Run {
     pub was_deferred: bool,
     /// For [`Kind::OneChain`]: its shard has doubted a repeat, so it is now sent as a retry.
     pub was_doubted: bool,
+    /// While it is parked [`Until::Closed`]: that is another chain, which has its name.
+    pub is_behind_name: bool,
     pub on_deferral: OnDeferral,
     /// The low bits of its shard's cut when it first had to wait in its lane.
     pub waits_since: Option<u16>,

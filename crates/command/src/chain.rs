@@ -1,16 +1,19 @@
 //! A chain: writes on any slots, which all run or are all paid back.
 //!
-//! It travels as [`PREFIX`] and then its commands. The debits at its front are its *conditions*. A
+//! It travels as [`PREFIX`], any [`Name`], and then its commands. The debits at its front are its *conditions*. A
 //! [`Course`] says which step comes next, given what the shards have said, and knows nothing else. So a
 //! worker and a restore that are given the same results take the same steps.
 
 mod course;
+mod name;
 mod simple;
 
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 pub use self::course::{Course, Findings};
+pub use self::name::Name;
+use self::simple::MAX_LIFETIME;
 pub use self::simple::{NotSimple, require_simple};
 use crate::reply::{Item, Reader};
 use crate::{Command, CommandError, CrossSlot, Database, Keys, Route, slot_of};
@@ -42,6 +45,12 @@ pub enum ChainError {
     LateDebit(&'static str),
     #[error("ERR a chain's commands must all be for one database")]
     ManyDatabases,
+    #[error(
+        "ERR a chain with ONCE needs a key, and then from 1 to {MAX_LIFETIME} seconds to keep it"
+    )]
+    Lifetime,
+    #[error("ERR a chain with ONCE keeps its outcome in that key, so no step may name it")]
+    OwnName,
     #[error(transparent)]
     Command(#[from] CommandError),
     #[error(transparent)]
@@ -50,6 +59,11 @@ pub enum ChainError {
 
 pub fn is_condition(command: Command) -> bool {
     matches!(command.spec().name, "debit" | "hdebit")
+}
+
+/// Whether a chain's reply says that a check found a worker short of memory.
+pub fn lacked_memory(reply: &[u8]) -> bool {
+    matches!(Reader::new(reply).next(), Ok(Item::Error(error)) if error.starts_with("OOM "))
 }
 
 /// Checks a chain's commands one at a time, as they are queued.
@@ -88,37 +102,61 @@ impl Rules {
 /// Commands that keep the [`Rules`]. What their arguments mean is judged by the store.
 #[derive(Clone, Copy, Debug)]
 pub struct Chain<'a> {
+    /// All that follows the prefix.
+    bytes: &'a [u8],
+    name: Option<Name<'a>>,
     commands: &'a [u8],
 }
 
 impl<'a> Chain<'a> {
     /// Takes a whole request, prefix and all.
     pub fn parse(request: &'a [u8]) -> Result<Self, ChainError> {
-        let commands = request.strip_prefix(&PREFIX).ok_or(CommandError::Malformed)?;
-        let (mut rules, mut unread, mut database) = (Rules::default(), commands, None);
+        let bytes = request.strip_prefix(&PREFIX).ok_or(CommandError::Malformed)?;
+        let (name, commands) = Name::split(bytes)?;
+        let mut database = name.map(|it| it.as_step().command.database());
+        let mut rules = Rules { bytes: bytes.len() - commands.len(), ..Rules::default() };
+        let mut unread = commands;
         while !unread.is_empty() {
             let (command, rest) = Command::parse(unread)?;
             if *database.get_or_insert(command.database()) != command.database() {
                 return Err(ChainError::ManyDatabases);
             }
             rules.admit(command, command.database())?;
+            if name.is_some_and(|name| command.keys().any(|key| key == name.key())) {
+                return Err(ChainError::OwnName);
+            }
             unread = rest;
         }
-        if commands.is_empty() { Err(ChainError::Empty) } else { Ok(Chain { commands }) }
+        if commands.is_empty() {
+            Err(ChainError::Empty)
+        } else {
+            Ok(Chain { bytes, name, commands })
+        }
     }
 
-    /// Its commands, without the prefix.
+    /// What its home records: all but the prefix.
     pub fn as_bytes(self) -> &'a [u8] {
-        self.commands
+        self.bytes
+    }
+
+    pub fn name(self) -> Option<Name<'a>> {
+        self.name
+    }
+
+    /// Every write that it may make, as plain commands: its name's, and then its steps.
+    pub fn writes(self) -> &'a [u8] {
+        let name_bytes = self.name.map_or(0, |it| it.as_step().command.as_bytes().len());
+        &self.bytes[self.bytes.len() - self.commands.len() - name_bytes..]
     }
 
     pub fn steps(self) -> impl Iterator<Item = Step<'a>> {
         commands_in(self.commands).map(|command| Step { command, role: Role::Forward })
     }
 
-    /// Its shard is the chain's home.
-    pub fn first(self) -> Step<'a> {
-        self.steps().next().expect("a chain is not empty")
+    /// That of its name, or else of its first step. Its shard is the chain's home.
+    pub fn home_slot(self) -> u16 {
+        let first = self.name.map(Name::as_step).or_else(|| self.steps().next());
+        first.expect("a chain is not empty").slot()
     }
 }
 

@@ -9,7 +9,7 @@
 //! | Data, on the other ports | `plain` | At the same time on different shards |
 //! | `SESSION` | `tokens`, `inquiries`, `wait` | At the same time, one for each session |
 //! | Those that wait for data | `blocking` | Alone |
-//! | `MULTI`, `WATCH`, `CHAIN`, scripts | `transactions`, `watch`, `chain`, `scripts` | As one data command |
+//! | `MULTI`, `WATCH`, `CHAIN`, scripts | `transactions`, `watch`, `chain`, `scripts` | As one data command, but see `chain` for `CHAIN ONCE` |
 //! | The rest | `local`, `access`, `clients`, `kill`, `info`, `latency`, `monitor`, `settings`, `pubsub`, `cluster` | Here |
 //!
 //! One kind never overtakes another. A handler writes a reply, or gives the command an entry in the

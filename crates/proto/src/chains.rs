@@ -53,10 +53,11 @@ pub struct CheckRequest<'a> {
     pub chain: ChainNumber,
     pub round: CheckRound,
     pub opened_at: WallTime,
-    /// Whether its first step has run. No limit on memory then applies.
+    /// Whether its first step may have run. No limit on memory then applies.
     pub has_begun: bool,
     /// A bit for the index of each of the commands.
     pub indices: u64,
+    /// On the home, the write of any name follows those commands.
     #[serde(serialize_with = "as_bytes")]
     pub commands: &'a [u8],
 }
@@ -137,7 +138,7 @@ pub struct ChainClosed {
     pub reply: Option<Bytes>,
 }
 
-/// The chains whose first steps ran on one shard.
+/// The chains that have one shard for their home.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainCounts {
     /// Since the cluster was founded, as is `failed`. A rollback lowers both.

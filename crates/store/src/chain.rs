@@ -2,12 +2,12 @@
 //!
 //! Both run the ordinary commands' code, so they cannot behave differently from those commands.
 
-use tidemark_command::chain::{MAX_STEP_REPLY_BYTES, Role, Step, is_condition};
+use tidemark_command::chain::{MAX_STEP_REPLY_BYTES, Name, Role, Step, is_condition};
 use tidemark_command::reply::{Item, Reader};
 use tidemark_command::{Command, CommandWriter, args, parse_int};
 use tidemark_dpr::WallTime;
 
-use crate::{Changes, Execution, Limits, Store, Trial};
+use crate::{Changes, Execution, Hint, Limits, Store, Trial};
 
 /// Encodes a command on the first key of `like`.
 fn on_key_of<'a>(like: Command, name: &str, rest: &[&[u8]], out: &'a mut Vec<u8>) -> Command<'a> {
@@ -87,6 +87,33 @@ impl StepRunner {
         out.truncate(start + reply_bytes);
         if execution.refusal.is_none() {
             role.write_mark(out);
+        }
+        execution
+    }
+
+    /// Appends the reply to a repeat if the name's key exists, and otherwise nothing.
+    pub fn read_outcome(
+        &mut self,
+        name: Name,
+        (store, changes): (&mut Store, &mut Changes),
+        (now, limits): (WallTime, Limits),
+        out: &mut Vec<u8>,
+    ) -> Execution {
+        let [command, reply, _] = &mut self.commands;
+        let mut read = |verb: &str, rest: &[&[u8]], reply: &mut Vec<u8>| {
+            let command = on_key_of(name.as_step().command, verb, rest, command);
+            reply.clear();
+            store.execute_within((command, []), &Hint::NONE, now, changes, reply, limits)
+        };
+        let mut execution = read("exists", &[], reply);
+        if Reader::new(reply).next() == Ok(Item::Int(1)) {
+            let end = Name::MAX_OUTCOME_BYTES.to_string();
+            execution = read("getrange", &[b"0", end.as_bytes()], reply);
+            match Reader::new(reply).next() {
+                Ok(Item::Bulk(value)) => name.write_repeat(Some(value), out),
+                Ok(_) => name.write_repeat(None, out),
+                Err(_) => {}
+            }
         }
         execution
     }

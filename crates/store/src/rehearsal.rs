@@ -33,9 +33,9 @@ pub struct Rehearsal {
 }
 
 impl Rehearsal {
-    /// `debits` have run, and are only held, so that they can be paid back.
+    /// The commands in `held` are only held. They are debits that may be paid back, or cannot fail.
     pub fn of(
-        (debits, steps): (&[Command], &[Command]),
+        (held, steps): (&[Command], &[Command]),
         (store, changes): (&mut Store, &mut Changes),
         now: WallTime,
         limits: Limits,
@@ -50,7 +50,7 @@ impl Rehearsal {
         let near_limit = rehearsal.run(steps, (store, changes), now, limits);
         if !matches!(rehearsal.failure, Some((_, StepFailure::Limit(_)))) {
             let marked = steps.iter().enumerate().map(|(at, &it)| (it, near_limit >> at & 1 == 1));
-            rehearsal.hold = Hold::new(now, debits.iter().map(|&it| (it, false)).chain(marked));
+            rehearsal.hold = Hold::new(now, held.iter().map(|&it| (it, false)).chain(marked));
             rehearsal.work += rehearsal.hold.cost();
             if let Some(place) = rehearsal.hold.first_past_any_range(steps) {
                 rehearsal

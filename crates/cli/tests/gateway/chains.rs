@@ -11,13 +11,13 @@ use crate::faults::{pause, pid};
 use crate::raw::{Raw, assert_starts};
 use crate::{NO_RECOVERY, TWO_NODES};
 
-const TRADE: &str =
+pub const TRADE: &str =
     "DEBIT {b}gold 30; HDEBIT {a}inv sword 1; INCRBY {a}gold 30; HINCRBY {b}inv sword 1";
-const STOCK: &str = "SET {b}gold 100; HSET {a}inv sword 1; DEL {a}gold; DEL {b}inv";
-const HOLDINGS: &str = "GET {b}gold; HGET {a}inv sword; GET {a}gold; HGET {b}inv sword";
+pub const STOCK: &str = "SET {b}gold 100; HSET {a}inv sword 1; DEL {a}gold; DEL {b}inv";
+pub const HOLDINGS: &str = "GET {b}gold; HGET {a}inv sword; GET {a}gold; HGET {b}inv sword";
 
 /// The one command for steps that are parted by semicolons.
-fn whole(steps: &str) -> String {
+pub fn whole(steps: &str) -> String {
     let counted =
         steps.split(';').map(|step| format!(" {} {step}", step.split_whitespace().count()));
     format!("CHAIN{}", counted.collect::<String>())
@@ -27,7 +27,7 @@ fn chain(raw: &mut Raw, steps: &str) -> String {
     raw.call(&whole(steps))
 }
 
-fn counts(cluster: &Cluster) -> Value {
+pub fn counts(cluster: &Cluster) -> Value {
     cluster.status().0["chains"].take()
 }
 
@@ -139,14 +139,14 @@ fn a_later_step_that_would_fail_on_the_data_refuses_the_whole_chain() {
 }
 
 /// The tags `b`, `c` and `a` are on nodes 0, 1 and 2.
-fn three_patient_nodes() -> String {
+pub fn three_patient_nodes() -> String {
     let patient = "--op-timeout-ms 60000 --lease-ms 15000 --max-loss-ms 60000";
     format!("--shards 3 --nodes 3 --workers 3 {NO_RECOVERY} {patient}")
 }
 
 /// Sends a chain, and pauses the worker of `{a}` between its check and its first step. The worker of
 /// `{c}` holds up the checks meanwhile.
-fn stop_midway(cluster: &Cluster, commands: &str) -> Raw {
+pub fn stop_midway(cluster: &Cluster, chain: &str) -> Raw {
     let [mut raw, mut observer] = [0, 0].map(|node| Raw::on(cluster, node, Durable));
     eventually("a chain to be stopped midway", || {
         if !raw.call(STOCK).starts_with("+OK") {
@@ -154,7 +154,7 @@ fn stop_midway(cluster: &Cluster, commands: &str) -> Raw {
         }
         let [gate, last] = [1, 2].map(|node| pid(cluster, "worker", node));
         pause(gate);
-        raw.send(&whole(commands));
+        raw.send(chain);
         sleep(Duration::from_millis(400));
         pause(last);
         signal(gate, Signal::CONT);
@@ -182,7 +182,7 @@ fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
     let commands = format!(
         "DEBIT {{b}}gold 30; SET {{b}}inv x; INCR {{c}}n; INCR {{a}}n; RPUSH {{a}}notes {{a}}{note}"
     );
-    let mut raw = stop_midway(&cluster, &commands);
+    let mut raw = stop_midway(&cluster, &whole(&commands));
     std::fs::remove_dir_all(cluster.dir().join("node-2/shard-2")).unwrap();
     signal(pid(&cluster, "worker", 2), Signal::KILL);
     eventually("the shard to be called lost", || {
@@ -217,7 +217,7 @@ fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
 fn the_cluster_ends_a_chain_whose_gateway_and_workers_have_died() {
     let flags = three_patient_nodes();
     let mut cluster = Cluster::up(&flags);
-    let _caller = stop_midway(&cluster, &format!("{TRADE}; INCR {{c}}n"));
+    let _caller = stop_midway(&cluster, &whole(&format!("{TRADE}; INCR {{c}}n")));
     eventually("the chain to age", || counts(&cluster)["oldest_ms"].as_u64() > Some(100));
     assert_eq!(counts(&cluster)["unfinished"], 1);
 

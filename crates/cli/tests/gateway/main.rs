@@ -16,6 +16,7 @@ mod fatal;
 mod faults;
 mod limits;
 mod messages;
+mod once;
 mod ports;
 mod raw;
 mod receipts;

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use tidemark_command::chain::{self, ChainError};
+use tidemark_command::chain::{self, ChainError, Name};
 use tidemark_command::reply::Reader;
 use tidemark_command::{Command, CommandWriter, Database, Reply};
 
@@ -23,6 +23,16 @@ impl Default for Chain {
 impl Chain {
     pub fn new() -> Chain {
         Chain::default()
+    }
+
+    /// A chain that happens once, whichever sessions send it. Its outcome is kept in `key` for so many
+    /// seconds. Until then the same steps get that outcome and change nothing, and others get `CONFLICT`.
+    pub fn once(key: impl Arg, seconds: u64) -> Chain {
+        let (mut chain, seconds) = (Chain::new(), seconds.to_string());
+        (key,).for_each(&mut |key| {
+            Name::encode(&mut chain.0, Database::SHARDED, key, seconds.as_bytes());
+        });
+        chain
     }
 
     /// Adds any simple step, as `docs/contract.md` lists them: its name, then its arguments.
@@ -54,7 +64,9 @@ impl Chain {
         if database.is_sharded() {
             return Ok(self.0[..].into());
         }
-        let (mut request, mut unread) = (chain::PREFIX.to_vec(), &self.0[chain::PREFIX.len()..]);
+        let mut request = chain::PREFIX.to_vec();
+        let (name, mut unread) = Name::split(&self.0[chain::PREFIX.len()..])?;
+        name.inspect(|it| Name::encode(&mut request, database, it.key(), it.seconds()));
         while !unread.is_empty() {
             let command;
             (command, unread) = Command::parse(unread)?;

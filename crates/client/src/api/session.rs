@@ -492,12 +492,7 @@ impl Session {
         let invalid = |why: chain::ChainError| Error::Invalid(why.to_string());
         let request = &chain.request_in(self.database).map_err(invalid)?;
         let chain = chain::Chain::parse(request).map_err(invalid)?;
-        self.submit_encoded(
-            shard_of(chain.first().slot(), self.pool.shards),
-            request,
-            timeout,
-            waker,
-        );
+        self.submit_encoded(shard_of(chain.home_slot(), self.pool.shards), request, timeout, waker);
         self.is_chain = true;
         Ok(())
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Deadlines, FAILED_UNRUN, PAID_BACK, Role, Step, commands_in, is_condition};
+use super::{Deadlines, FAILED_UNRUN, Name, PAID_BACK, Role, Step, commands_in, is_condition};
 use crate::Command;
 use crate::reply::{Item, Malformed, Reader};
 
@@ -30,19 +30,25 @@ pub struct Findings {
 }
 
 impl Findings {
-    /// `has_command` says whether the command of this index belongs to the receipt's shard. That alone
-    /// shows a pay-back in a log of 0.2.0, which left them unmarked.
-    pub fn note_receipt(&mut self, index: u8, result: &[u8], has_command: bool) {
-        let found = match has_command && !is_marked(result, PAID_BACK) {
-            true => Findings { reached: index, ..Findings::default() },
-            false => Findings { stopped_at: index.checked_sub(1), ..Findings::default() },
-        };
-        self.merge(found);
+    /// From one shard's receipts, in order. `indices` has a bit for each command that belongs to that shard.
+    /// That alone shows a pay-back in a log of 0.2.0, which left them unmarked.
+    pub fn of_receipts<'a>(receipts: impl Iterator<Item = (u8, &'a [u8])>, indices: u64) -> Self {
+        let (mut found, mut first_debit) = (Findings::default(), None);
+        for (index, result) in receipts {
+            if indices.unbounded_shr(index.into()) & 1 == 1 && !is_marked(result, PAID_BACK) {
+                found.reached = index;
+                first_debit = first_debit.or(error_in(result).is_none().then_some(index));
+            } else {
+                // Debits are paid back in order, and the shards of earlier ones may have been lost.
+                let stopped_at = index.checked_sub(1 + first_debit.unwrap_or(0));
+                found.stopped_at = found.stopped_at.or(stopped_at);
+            }
+        }
+        found
     }
 
     fn merge(&mut self, other: Findings) {
         self.reached = self.reached.max(other.reached);
-        // The first pay-back follows the failure at once. It runs on the home, so it is never lost alone.
         self.stopped_at = self.stopped_at.into_iter().chain(other.stopped_at).min();
         self.failure = self.failure.take().into_iter().chain(other.failure).min();
     }
@@ -60,7 +66,9 @@ fn error_in(result: &[u8]) -> Option<&str> {
 /// How far one chain has got.
 #[derive(Clone, Debug)]
 pub struct Course {
-    commands: Arc<[u8]>,
+    record: Arc<[u8]>,
+    /// How much of that comes before the commands.
+    name_bytes: usize,
     command_ends: Vec<usize>,
     /// One for each step so far. It is empty for the pay-back of a debit that took nothing.
     results: Vec<u8>,
@@ -79,15 +87,17 @@ fn part<'a>(bytes: &'a [u8], ends: &[usize], index: u8) -> &'a [u8] {
 }
 
 impl Course {
-    /// `commands` are what [`Chain::as_bytes`](super::Chain::as_bytes) gave.
-    pub fn new(commands: Arc<[u8]>) -> Course {
-        let ends = commands_in(&commands).scan(0, |end, command| {
+    /// `record` is what [`Chain::as_bytes`](super::Chain::as_bytes) gave.
+    pub fn new(record: Arc<[u8]>) -> Course {
+        let (_, commands) = Name::split(&record).expect("a chain is parsed before it begins");
+        let ends = commands_in(commands).scan(0, |end, command| {
             *end += command.as_bytes().len();
             Some(*end)
         });
         Course {
             command_ends: ends.collect(),
-            commands,
+            name_bytes: record.len() - commands.len(),
+            record,
             results: Vec::with_capacity(32),
             result_ends: Vec::new(),
             findings: Findings::default(),
@@ -96,13 +106,21 @@ impl Course {
         }
     }
 
+    pub fn name(&self) -> Option<Name<'_>> {
+        Name::split(&self.record).ok()?.0
+    }
+
+    fn commands(&self) -> &[u8] {
+        &self.record[self.name_bytes..]
+    }
+
     /// Every command, with its index.
     pub fn steps(&self) -> impl Iterator<Item = (u8, Step<'_>)> {
-        (0..).zip(commands_in(&self.commands).map(|command| Step { command, role: Role::Forward }))
+        (0..).zip(commands_in(self.commands()).map(|command| Step { command, role: Role::Forward }))
     }
 
     pub fn command_bytes(&self, index: u8) -> &[u8] {
-        part(&self.commands, &self.command_ends, index)
+        part(self.commands(), &self.command_ends, index)
     }
 
     fn command(&self, index: u8) -> Command<'_> {

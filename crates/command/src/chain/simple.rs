@@ -14,7 +14,7 @@ use crate::{Command, parse_int};
 /// Up to this, no patterns that are subscribed to after the check can make a `PUBLISH` hang its worker.
 const MAX_CHANNEL_BYTES: usize = 1 << 10;
 /// In seconds or in milliseconds, this overflows no deadline, whatever the clock says.
-const MAX_LIFETIME: i64 = 10i64.pow(15);
+pub(super) const MAX_LIFETIME: i64 = 10i64.pow(15);
 
 /// Why a command is no simple step. Displayed as the error that a client gets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]

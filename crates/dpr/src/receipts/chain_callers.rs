@@ -4,6 +4,7 @@
 //! closing puts the whole reply there, with its own version. Each method adds to the tail's notes,
 //! if it is given them.
 
+use super::chains::BEGINNING_INDEX;
 use super::notes::note_entries;
 use super::{ChainRecord, Chains, Claim, Receipts, StepId};
 use crate::probe::planted;
@@ -57,6 +58,15 @@ impl Receipts {
     pub fn record_step(&mut self, id: StepId, result: &[u8], notes: Option<&mut Vec<u8>>) {
         let notes = notes.filter(|_| !planted("chains: save no step's receipt"));
         note_entries(notes, |note| self.chains.record_step(id, result, note));
+    }
+
+    /// Remembers on a chain's home that all its checks have passed, so its first step may run elsewhere.
+    pub fn record_beginning(
+        &mut self,
+        (home, chain): (ShardId, ChainNumber),
+        notes: Option<&mut Vec<u8>>,
+    ) {
+        self.record_step(StepId { home, chain, index: BEGINNING_INDEX }, &[1], notes);
     }
 
     /// Remembers what a check holds for a chain, in place of any earlier hold under that number.

@@ -1,6 +1,6 @@
 //! What a shard remembers of chains.
 //!
-//! A chain's *home* is the shard of its first step. The home numbers it and keeps its *record* until
+//! A chain's *home* is the shard of its name, or else of its first step. The home numbers it and keeps its *record* until
 //! it is *closed*. Each shard that runs a step keeps a receipt of that step, so whoever drives the
 //! chain may always start again from the record.
 //!
@@ -25,6 +25,8 @@ const RECORD_BYTES: usize = 128;
 const STEP_BYTES: usize = 64;
 /// A hold is stored as the result of a step with this index, which no chain reaches. An empty one removes it.
 const HOLD_INDEX: u8 = u8::MAX;
+/// A home whose chain has its first step elsewhere stores likewise that this may have run.
+pub(super) const BEGINNING_INDEX: u8 = HOLD_INDEX - 1;
 
 /// Names one step or pay-back of one chain, in every world-line in which its first step stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -240,10 +242,19 @@ impl Chains {
     }
 
     /// The result of each of a chain's steps and pay-backs that has run here, with its index.
-    pub fn results(&self, home: ShardId, chain: ChainNumber) -> impl Iterator<Item = (u8, &[u8])> {
+    pub fn results<'a>(
+        &'a self,
+        home: ShardId,
+        chain: ChainNumber,
+    ) -> impl Iterator<Item = (u8, &'a [u8])> {
         let steps = self.steps.get(&home).into_iter();
-        let results = steps.flat_map(move |it| it.results.range((chain, 0)..(chain, HOLD_INDEX)));
-        results.filter_map(|(&(_, index), result)| Some((index, result.get()?)))
+        let range = move |it: &'a Steps| it.results.range((chain, 0)..(chain, BEGINNING_INDEX));
+        steps.flat_map(range).filter_map(|(&(_, index), result)| Some((index, result.get()?)))
+    }
+
+    /// See [`record_beginning`](super::Receipts::record_beginning).
+    pub fn has_beginning(&self, home: ShardId, chain: ChainNumber) -> bool {
+        self.steps.get(&home).is_some_and(|it| it.results.contains_key(&(chain, BEGINNING_INDEX)))
     }
 
     /// Every logged hold, with its chain's home and number. The chain may be over.

@@ -6,7 +6,7 @@ use tidemark_command::{CommandError, Database, SPECS, Spec};
 use super::encoding::encode;
 use super::keyword::{Keyword, integer};
 use super::refusal::Refusal;
-use super::transaction::is_whole_word;
+use super::transaction::{is_whole_word, name_words};
 use super::verb::{Verb, Words};
 use crate::resp::Writer;
 
@@ -197,6 +197,10 @@ fn write_keys(reply: &mut Writer, args: &[&[u8]]) -> Result<(), Refusal> {
         [name, _, _, inner @ ..] if Verb::named(name) == Verb::Session => inner,
         _ => args,
     };
+    if let Some([key, ..]) = name_words(args) {
+        reply.array(1).bulk(key);
+        return Ok(());
+    }
     let args =
         if args.first().is_some_and(|it| is_whole_word(it)) { first_of_whole(args) } else { args };
     let mut encoded = Vec::new();

@@ -20,6 +20,6 @@ pub use self::refusal::{Address, Halt, NotStarted, Refusal, Start, Wait, revoked
 pub use self::setup::{RefusedSetups, Setup};
 pub use self::shed::Shed;
 pub use self::transaction::{
-    Transaction, Watched, is_chain_word, is_whole_word, read_whole, split_whole,
+    Transaction, Watched, is_chain_word, is_whole_word, name_words, read_whole, split_whole,
 };
 pub use self::verb::{Verb, Words};

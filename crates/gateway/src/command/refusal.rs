@@ -57,7 +57,7 @@ pub enum Refusal {
     NoSession(Ports),
     #[error(
         "NOSESSION this attempt was not executed, because your library could send a credit again \
-         without its debit; send SESSION BEGIN once, use tokens, or use the durable port {}",
+         without its debit; send SESSION BEGIN once, use tokens or CHAIN ONCE, or use the durable port {}",
         .0.durable
     )]
     NotBegun(Ports),

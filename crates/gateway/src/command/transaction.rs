@@ -1,6 +1,6 @@
 //! Transactions and chains, as they are gathered, and the watches that guard them.
 
-use tidemark_command::chain::{Chain, Rules};
+use tidemark_command::chain::{Chain, ChainError, Name, Rules};
 use tidemark_command::{
     Command, Database, Route, Watcher, chain, encode_command, parse_int, slot_of,
 };
@@ -32,6 +32,8 @@ pub struct Transaction {
     pub is_shed: bool,
     /// Set after `MULTI CHAIN`.
     chain: Option<Rules>,
+    /// That of a `CHAIN ONCE`, as it is sent. Otherwise it is empty.
+    name: Vec<u8>,
 }
 
 impl Transaction {
@@ -49,6 +51,10 @@ impl Transaction {
 
     pub fn is_chain(&self) -> bool {
         self.chain.is_some()
+    }
+
+    pub fn has_name(&self) -> bool {
+        !self.name.is_empty()
     }
 
     /// A command was refused, so `EXEC` will be too.
@@ -84,7 +90,7 @@ impl Transaction {
         Ok(())
     }
 
-    /// Makes `out` the request for this chain, and gives its first step's slot.
+    /// Makes `out` the request for this chain, and gives its home's slot.
     pub fn encode_chain(&self, out: &mut Vec<u8>, database: Database) -> Result<u16, Refusal> {
         self.check()?;
         if self.watched.is_some() {
@@ -93,11 +99,12 @@ impl Transaction {
             ));
         }
         chain::PREFIX[..].clone_into(out);
+        out.extend_from_slice(&self.name);
         for command in self.commands() {
             database.write_prefix(out);
             out.extend_from_slice(command);
         }
-        Ok(Chain::parse(out)?.first().slot())
+        Ok(Chain::parse(out)?.home_slot())
     }
 
     pub fn check(&self) -> Result<(), Refusal> {
@@ -223,11 +230,17 @@ pub fn is_whole_word(word: &[u8]) -> bool {
     is_chain_word(word) || word.eq_ignore_ascii_case(b"TRANSACTION")
 }
 
-/// The commands inside such a command. After its name, each follows its count of words.
+/// The words between `CHAIN ONCE` and its steps: the key and the seconds, unless the command is cut short.
+pub fn name_words<'a, 'w>(args: &'a [&'w [u8]]) -> Option<&'a [&'w [u8]]> {
+    let [chain, once, rest @ ..] = args else { return None };
+    (is_chain_word(chain) && once.eq_ignore_ascii_case(b"ONCE")).then(|| &rest[..rest.len().min(2)])
+}
+
+/// The commands inside such a command. Each follows its count of words.
 pub fn split_whole<'a, 'w>(
     args: &'a [&'w [u8]],
 ) -> impl Iterator<Item = Result<&'a [&'w [u8]], Refusal>> {
-    let mut words = &args[1..];
+    let mut words = &args[name_words(args).map_or(1, |name| 2 + name.len())..];
     std::iter::from_fn(move || {
         let (count, rest) = std::mem::take(&mut words).split_first()?;
         let count = parse_int(count).and_then(|it| usize::try_from(it).ok()).filter(|&it| it > 0);
@@ -245,6 +258,12 @@ pub fn split_whole<'a, 'w>(
 pub fn read_whole(now: Time, database: Database, args: &[&[u8]]) -> Result<Transaction, Refusal> {
     let whole = Transaction::new(now, false);
     let mut whole = if is_chain_word(args[0]) { whole.into_chain() } else { whole };
+    if let Some(words) = name_words(args) {
+        let [key, seconds] = words else { return Err(ChainError::Lifetime.into()) };
+        Name::encode(&mut whole.name, database, key, seconds);
+        // Or a missing number would be blamed on the steps.
+        Name::split(&whole.name)?;
+    }
     for command in split_whole(args) {
         let command = command?;
         if !whole.is_chain() && !Verb::named(command[0]).is_queued() {

@@ -55,6 +55,7 @@ pub struct Calls {
     sessions: HashSet<SessionId>,
     /// Sums over all.
     deferred: usize,
+    lone_chains: usize,
     operations: usize,
     holdings: Holdings,
     /// Unset until a reply has come.
@@ -81,6 +82,12 @@ impl Calls {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
+    }
+
+    /// Whether any must end before a data command without a token starts.
+    #[inline]
+    pub fn hold_up_data(&self) -> bool {
+        self.all.len() > self.lone_chains
     }
 
     #[inline]
@@ -124,6 +131,7 @@ impl Calls {
         assert!(self.sessions.insert(call.session), "a session runs one command at a time");
         self.holdings = self.holdings + call.holdings();
         self.operations += call.operations as usize;
+        self.lone_chains += usize::from(matches!(call.pending, Pending::LoneChain { .. }));
         self.deferred += usize::from(call.deferred.is_some());
         CallId(self.all.insert(call) as u32)
     }
@@ -134,6 +142,7 @@ impl Calls {
         self.sessions.remove(&call.session);
         self.holdings = self.holdings - call.holdings();
         self.operations -= call.operations as usize;
+        self.lone_chains -= usize::from(matches!(call.pending, Pending::LoneChain { .. }));
         self.deferred -= usize::from(call.deferred.is_some());
         if self.all.is_empty() && self.all.capacity() > KEPT_DEPTH {
             self.all = Slab::with_capacity(KEPT_DEPTH);

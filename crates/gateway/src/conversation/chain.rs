@@ -5,14 +5,17 @@
 //!
 //! On the session port it is the next operation of the connection's session. On the other two it has
 //! a session of its own. Either way it runs alone on its connection.
+//!
+//! `CHAIN ONCE` is safe to send again, so any library may use it. Before `SESSION BEGIN` it has a session
+//! of its own on every port, waits for no other command, holds none up, and halts nothing.
 
 use tidemark_client_core::{Answer, Failure, Mode};
-use tidemark_dpr::Session;
+use tidemark_dpr::{Session, ShardId};
 
 use super::Conversation;
 use super::dispatch::Step;
 use super::pending::{Dispatch, Pending};
-use crate::command::{Port, Refusal, Start, Wait, read_whole};
+use crate::command::{Port, Refusal, Start, Transaction, Wait, read_whole};
 use crate::thread::Turn;
 
 impl Conversation {
@@ -25,6 +28,9 @@ impl Conversation {
     }
 
     pub fn exec_chain(&mut self, turn: &mut Turn) -> Start<Step> {
+        if self.client.may_resend() && self.transaction().is_some_and(Transaction::has_name) {
+            return self.start_lone_chain(turn);
+        }
         self.require_session_if(true)?;
         if self.port == Port::Session {
             self.hold_data(turn, true)?;
@@ -41,6 +47,39 @@ impl Conversation {
             Dispatch { shard: turn.shard_of(slot), operations: 1, mode, deadline: turn.deadline };
         self.submit(turn, session, to, Pending::Chain { bytes });
         Ok(Step::Taken)
+    }
+
+    fn start_lone_chain(&mut self, turn: &mut Turn) -> Start<Step> {
+        self.allow_attempt(turn, true, true)?;
+        let chain = self.transaction.take().expect("the caller checked");
+        let slot = chain.encode_chain(turn.scratch, self.database)?;
+        let (shard, bytes) = (turn.shard_of(slot), turn.scratch.len());
+        if self.queue.timeouts.rules_out(shard, turn.overdue_at()) {
+            return Err(Refusal::InDoubt.into());
+        }
+        let to = Dispatch { shard, operations: 1, mode: Mode::Plain, deadline: turn.deadline };
+        let session = turn.core.new_session();
+        self.submit(turn, session, to, Pending::LoneChain { shard, bytes });
+        Ok(Step::Taken)
+    }
+
+    /// Whatever became of this attempt, another may have run.
+    pub fn finish_lone_chain(
+        &mut self,
+        turn: &Turn,
+        shard: ShardId,
+        result: Result<Answer, Failure>,
+    ) {
+        match result {
+            Ok(answer) => self.relay(&answer.replies, 1),
+            Err(failure @ (Failure::OutOfMemory | Failure::Invalid(_))) => {
+                self.reply().error(Refusal::of_connection(failure));
+            }
+            Err(_) => {
+                self.queue.timeouts.note(turn, Some(shard));
+                self.reply().error(Refusal::InDoubt);
+            }
+        }
     }
 
     pub fn finish_chain(

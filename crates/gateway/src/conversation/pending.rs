@@ -32,6 +32,11 @@ pub enum Pending {
     Chain {
         bytes: usize,
     },
+    /// A `CHAIN ONCE` that belongs to no session, and runs in no order with other commands.
+    LoneChain {
+        shard: ShardId,
+        bytes: usize,
+    },
     /// The commit that withheld replies wait for.
     Commit,
     /// That of a script's or library's load on a plain port, with its reply.
@@ -39,10 +44,15 @@ pub enum Pending {
 }
 
 impl Pending {
-    /// That of a token's command.
+    /// That of a command that runs beside others.
     #[inline]
     pub fn shard(&self) -> Option<ShardId> {
-        if let Pending::TokenCall(call) = self { Some(call.shard) } else { None }
+        match self {
+            Pending::TokenCall(TokenCall { shard, .. }) | Pending::LoneChain { shard, .. } => {
+                Some(*shard)
+            }
+            _ => None,
+        }
     }
 
     #[inline]
@@ -52,7 +62,7 @@ impl Pending {
             Pending::Sweep(sweep) => (0, sweep.held_bytes()),
             Pending::TokenCall(token_call) => (token_call.held_bytes(), 0),
             Pending::PlainLoad(reply) => (0, reply.len()),
-            Pending::Chain { bytes } => (*bytes, 0),
+            Pending::Chain { bytes } | Pending::LoneChain { bytes, .. } => (*bytes, 0),
             Pending::Inquiry(_) | Pending::Commit => (0, 0),
         };
         Holdings { running, replies, ..Holdings::default() }
@@ -252,6 +262,7 @@ impl Conversation {
                 self.finish_plain_load(turn, session, result.is_ok().then_some(reply))
             }
             Pending::Chain { .. } => self.finish_chain(turn, session, result),
+            Pending::LoneChain { shard, .. } => self.finish_lone_chain(turn, shard, result),
             Pending::Commit => self.finish_commit(turn, session, result),
         }
         self.file_reply(turn);

@@ -27,7 +27,7 @@ impl Conversation {
         scratch: &mut Vec<u8>,
         args: &[&[u8]],
     ) -> Start<Step> {
-        Wait::ForEarlier.when(!self.calls.is_empty())?;
+        Wait::ForEarlier.when(self.calls.hold_up_data())?;
         turn.allow_tokenless(false).map_err(|it| {
             let is_write = encode(scratch, self.database, args).is_ok_and(Command::is_write);
             it.doubted_if(is_write && self.client.may_resend())
@@ -79,7 +79,7 @@ impl Conversation {
     pub fn exec_plain(&mut self, turn: &mut Turn) -> Start<Step> {
         self.client.apply_patience(turn);
         let has_write = self.transaction.as_ref().is_some_and(|it| it.has_write);
-        Wait::ForEarlier.when(!self.calls.is_empty())?;
+        Wait::ForEarlier.when(self.calls.hold_up_data())?;
         self.allow_attempt(turn, true, has_write)?;
         Wait::ForEarlier
             .when(!self.settle_watches() || (has_write && self.must_write_wait(turn)))?;

@@ -128,7 +128,7 @@ impl Conversation {
     /// Whether a data command may be sent to a shard now.
     #[inline]
     pub fn hold_data(&mut self, turn: &Turn, may_write: bool) -> Start<()> {
-        Wait::ForEarlier.when(!self.calls.is_empty() || self.would_delay_withheld(turn))?;
+        Wait::ForEarlier.when(self.calls.hold_up_data() || self.would_delay_withheld(turn))?;
         if let Some(refusal) = self.refusal_if_halted(turn) {
             return Err(self.of_attempt(refusal, may_write).into());
         }

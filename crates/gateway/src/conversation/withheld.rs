@@ -57,7 +57,7 @@ impl Conversation {
     pub fn release_committed(&mut self, turn: &mut Turn) -> bool {
         let Some(session) = self.queue.withheld().and(self.session.as_mut()) else { return false };
         session.catch_up(&turn.view().frontier);
-        self.queue.release(turn, Some(session.committed()))
+        self.queue.release_committed(turn, session.committed())
     }
 
     /// Call it when no further command can start.

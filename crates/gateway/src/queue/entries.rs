@@ -138,6 +138,11 @@ impl Entries {
         &self.entries[id - self.front].kind
     }
 
+    #[inline]
+    pub fn kind_mut(&mut self, id: EntryId) -> &mut Kind {
+        &mut self.entries[id - self.front].kind
+    }
+
     /// Replaces an entry that has no bytes, or adds one if `id` is the next.
     #[inline]
     pub fn put(&mut self, id: EntryId, kind: Kind) {

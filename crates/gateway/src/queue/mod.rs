@@ -18,6 +18,8 @@ mod sweep;
 mod tally;
 mod timeouts;
 
+use std::collections::VecDeque;
+
 use tidemark_proto::TokenKey;
 
 use self::entries::{Entries, Kind, Release};
@@ -44,6 +46,8 @@ pub struct Queue {
     draft: Vec<u8>,
     /// Of the replies that wait in entries.
     written_bytes: usize,
+    /// The entries that wait for their commit, oldest first.
+    withheld: VecDeque<EntryId>,
     output: Buffer,
     held_tokens: HeldTokens,
     lanes: Lanes,
@@ -67,20 +71,25 @@ impl Queue {
         self.entries.ids().start < self.plain.end
     }
 
-    /// The oldest of the replies that wait for their commit. Only the session's own commands are behind it.
+    /// The oldest of the replies that wait for their commit. No token's command is behind it.
     #[inline]
     pub fn withheld(&self) -> Option<Withheld> {
-        match self.entries.front()? {
+        match self.entries.kind(*self.withheld.front()?) {
             &Kind::Written(_, Release::Committed(withheld)) => Some(withheld),
-            _ => None,
+            _ => unreachable!("only withheld replies are listed"),
         }
+    }
+
+    #[inline]
+    fn is_front_withheld(&self) -> bool {
+        self.withheld.front() == Some(&self.entries.ids().start)
     }
 
     /// The call that no other call's reply is owed before, unless a plain command's is.
     #[inline]
     pub fn first_call(&self) -> Option<CallId> {
         let mut ids = self.entries.ids();
-        match self.entries.kind(if self.withheld().is_some() {
+        match self.entries.kind(if self.is_front_withheld() {
             ids.next_back()
         } else {
             ids.next()
@@ -94,7 +103,7 @@ impl Queue {
     #[inline]
     pub fn is_first(&self) -> bool {
         self.place() == self.entries.ids().start
-            || !matches!(self.entries.front(), Some(Kind::Call(_)))
+            || matches!(self.entries.front(), Some(Kind::Written(..)))
     }
 
     /// `call_bytes` is what the connection's calls hold.
@@ -144,7 +153,7 @@ impl Queue {
     #[inline]
     pub fn leave(&mut self, turn: &mut Turn) {
         self.current = None;
-        self.release(turn, None);
+        self.release(turn);
     }
 
     /// The resumed command's reply, which is yet to be written, will wait for its commit.
@@ -152,6 +161,7 @@ impl Queue {
     pub fn withhold(&mut self, withheld: Withheld) {
         let id = *self.current.insert(self.place());
         self.entries.put(id, Kind::Written(Vec::new(), Release::Committed(withheld)));
+        self.withheld.push_back(id);
     }
 
     /// Where to write the current command's reply. Call [`file`](Self::file) afterwards.
@@ -193,35 +203,51 @@ impl Queue {
         self.entries.put(self.place(), Kind::Written(reply, release));
     }
 
-    /// Moves to the output the written replies that may leave, given how many of the session's operations
-    /// are `committed`, if that is known. Returns whether there were any.
+    /// So many of the session's operations are committed. Returns whether any reply waited for that.
     #[inline]
-    pub fn release(&mut self, turn: &mut Turn, committed: Option<u64>) -> bool {
-        if !matches!(self.entries.front(), Some(Kind::Written(..))) {
-            return false;
+    pub fn release_committed(&mut self, turn: &mut Turn, committed: u64) -> bool {
+        let count = self.withheld.len();
+        while self.withheld().is_some_and(|oldest| oldest.operations <= committed) {
+            self.end_oldest_withheld();
         }
-        let (front, mut output) = (self.entries.ids().start, std::mem::take(&mut self.output));
-        while self.release_front(turn, &mut output, committed) {}
+        self.release(turn);
+        self.withheld.len() < count
+    }
+
+    /// Lets it leave in its turn, and returns its reply.
+    #[inline]
+    fn end_oldest_withheld(&mut self) -> &mut Vec<u8> {
+        match self.withheld.pop_front().map(|id| self.entries.kind_mut(id)) {
+            Some(Kind::Written(reply, release)) => {
+                *release = Release::Now;
+                reply
+            }
+            _ => unreachable!("only withheld replies are listed"),
+        }
+    }
+
+    /// Moves to the output the written replies that may leave.
+    #[inline]
+    fn release(&mut self, turn: &mut Turn) {
+        if !matches!(self.entries.front(), Some(Kind::Written(..))) {
+            return;
+        }
+        let mut output = std::mem::take(&mut self.output);
+        while self.release_front(turn, &mut output) {}
         self.output = output;
         if self.is_empty() {
             self.entries.shrink(turn.kept_depth());
+            self.withheld.shrink_to(turn.kept_depth());
         }
-        self.entries.ids().start != front
     }
 
     #[inline]
-    fn release_front(
-        &mut self,
-        turn: &mut Turn,
-        output: &mut Buffer,
-        committed: Option<u64>,
-    ) -> bool {
+    fn release_front(&mut self, turn: &mut Turn, output: &mut Buffer) -> bool {
         match self.entries.front() {
             Some(Kind::Written(_, Release::Now)) => {}
             Some(Kind::Written(_, Release::Mirrored(token))) => {
                 self.held_tokens.hold(output.end(), **token)
             }
-            Some(Kind::Written(_, Release::Committed(it))) if committed >= Some(it.operations) => {}
             _ => return false,
         }
         if let Kind::Written(reply, _) = self.entries.pop().kind {
@@ -236,13 +262,13 @@ impl Queue {
     #[cold]
     pub fn doubt_withheld(&mut self, turn: &mut Turn, protocol: Protocol) {
         while let Some(withheld) = self.withheld() {
-            if let Kind::Written(reply, _) = self.entries.pop().kind {
-                self.written_bytes -= reply.capacity();
-            }
-            let mut writer = Writer::new(self.output.tail(), protocol);
+            let mut errors = Vec::new();
+            let mut writer = Writer::new(&mut errors, protocol);
             (0..withheld.commands).for_each(|_| _ = writer.error(Refusal::InDoubt));
-            self.release(turn, None);
+            self.written_bytes += errors.capacity();
+            self.written_bytes -= std::mem::replace(self.end_oldest_withheld(), errors).capacity();
         }
+        self.release(turn);
     }
 
     /// What has left the queue, and has not been sent.

@@ -314,7 +314,7 @@ impl Queue {
     ) -> Result<bool, Malformed> {
         let parts = self.front_parts();
         if parts.is_empty() {
-            return Ok(self.release_front(turn, output, None));
+            return Ok(self.release_front(turn, output));
         }
         for id in parts.start.max(self.plain.settled_until)..parts.end {
             if !self.settle(turn, id) {

@@ -8,7 +8,9 @@ use tidemark_command::{Command, Keys, SPECS, Topic, TopicKind, encode_command, g
 
 use super::calls::{Call, needs_no_login, subcommands};
 use super::rules::User;
-use crate::command::{Keyword, Refusal, Verb, Words, is_chain_word, is_whole_word, split_whole};
+use crate::command::{
+    Keyword, Refusal, Verb, Words, is_chain_word, is_whole_word, name_words, split_whole,
+};
 
 const LACKS_KEY: &str = "this user has no permissions to access one of the keys used as arguments";
 const LACKS_CHANNEL: &str =
@@ -66,6 +68,9 @@ impl Checker {
         }
         self.check_implied("multi", if is_chain_word(kind) { kind } else { b"" })?;
         self.check_implied("exec", b"")?;
+        if let Some(&[key, _]) = name_words(command) {
+            self.check_within(&[b"set", key, b""], &budget)?;
+        }
         split_whole(command).try_for_each(|inner| self.check_within(inner?, &budget).map(drop))
     }
 

@@ -2,7 +2,9 @@
 //!
 //! Each is driven from its record, as its shard would have. A step that is in the cut is answered by
 //! its receipt, and any other is run on whichever shard of the new cluster has its key. A chain with
-//! no step in the cut may not have passed its check, and is left out.
+//! no step in the cut may not have passed its check, and is left out. One that is finished writes its name's key.
+
+use std::collections::BTreeMap;
 
 use tidemark_command::chain::{Course, Findings};
 use tidemark_command::shard_of;
@@ -16,10 +18,9 @@ pub(super) fn settle(shards: &[Receipts], target: &mut Target) -> Result<(), Sto
         let chains = receipts.chains();
         for (chain, record) in chains.records() {
             let mut course = Course::new(record.commands.clone());
-            if chains.results(home, chain).next().is_none() {
+            if !learn_receipts(shards, home, chain, &mut course) {
                 continue;
             }
-            course.learn(find_receipts(shards, home, chain, &course));
             while let Some(step) = course.next_step() {
                 let id = StepId { home, chain, index: course.index() };
                 let result =
@@ -29,6 +30,14 @@ pub(super) fn settle(shards: &[Receipts], target: &mut Target) -> Result<(), Sto
                         StepVerdict::Stale => return Err(Stop::Unsettled(home, chain)),
                     };
                 course.advance(&result)?;
+            }
+            if let Some(name) = course.name() {
+                let (mut reply, mut write) = (Vec::new(), Vec::new());
+                course.write_reply(&mut reply);
+                if let Some(step) = name.closing(&reply, &mut write) {
+                    let now = target.wall_time();
+                    target.run_step(step, now)?;
+                }
             }
             course.describe_failure().inspect(|commands| report(commands));
         }
@@ -41,20 +50,23 @@ pub(super) fn settle(shards: &[Receipts], target: &mut Target) -> Result<(), Sto
     Ok(())
 }
 
-fn find_receipts(
+/// Returns whether any shard has one.
+fn learn_receipts(
     shards: &[Receipts],
     home: ShardId,
     chain: ChainNumber,
-    course: &Course,
-) -> Findings {
-    let places: Vec<_> = course.steps().map(|(_, it)| shard_of(it.slot(), shards.len())).collect();
-    let mut findings = Findings::default();
-    for shard in &places {
-        for (index, result) in shards[shard.index()].chains().results(home, chain) {
-            findings.note_receipt(index, result, places.get(usize::from(index)) == Some(shard));
-        }
+    course: &mut Course,
+) -> bool {
+    let mut places = BTreeMap::<ShardId, u64>::new();
+    for (index, step) in course.steps() {
+        *places.entry(shard_of(step.slot(), shards.len())).or_default() |= 1 << index;
     }
-    findings
+    let mut has_step = false;
+    for (shard, indices) in places {
+        let receipts = shards[shard.index()].chains().results(home, chain);
+        course.learn(Findings::of_receipts(receipts.inspect(|_| has_step = true), indices));
+    }
+    has_step
 }
 
 fn report(commands: &str) {

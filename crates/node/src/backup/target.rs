@@ -243,6 +243,10 @@ impl Target {
             .into_vec())
     }
 
+    pub fn wall_time(&self) -> WallTime {
+        self.reactor.now().wall
+    }
+
     /// Runs one operation.
     fn run(&mut self, shard: ShardId, commands: &[u8]) -> Result<Answer, Stop> {
         let (now, deadline) = (self.reactor.now(), self.deadline());

@@ -73,6 +73,11 @@ impl Hold {
         Hold { accesses: all, checked_at }
     }
 
+    /// For a write that cannot fail, and must only be kept from failing others.
+    pub fn of_write(write: Command, checked_at: WallTime) -> Hold {
+        Hold::new(checked_at, [(write, false)].into_iter())
+    }
+
     fn access_to(&self, id: u64) -> Option<Access> {
         Some(self.accesses[self.accesses.binary_search_by_key(&id, |it| it.id).ok()?])
     }

@@ -2,14 +2,18 @@
 //!
 //! A chain's reply is committed, so it must agree with that read. Each balance in it names the chains
 //! that had got as far as that wallet, which shows the order in which steps were seen.
+//!
+//! A `CHAIN ONCE` and its repeat count as one chain, and must have one answer.
 
 use hashbrown::HashMap;
+use tidemark_dpr::Time;
 
 use super::{Checker, Fate, Op, OpIndex, Rule};
-use crate::history::{Action, ChainStep, Key, Value, marks_in};
+use crate::history::{Action, ChainStep, Key, Naming, Value, marks_in};
 
 struct Chain {
     index: OpIndex,
+    /// The first attempt to be answered, with the time of the first to be sent.
     op: Op,
     steps: Vec<ChainStep>,
     /// One for each step, if it was answered with those.
@@ -18,6 +22,14 @@ struct Chain {
 }
 
 impl Chain {
+    fn is_in_conflict(&self) -> bool {
+        matches!(self.op.answer, Some((_, Value::Conflict)))
+    }
+
+    fn has_outcome(&self) -> bool {
+        self.is_whole || (self.op.answer.is_some() && !self.is_in_conflict())
+    }
+
     fn action_on(&self, key: Key) -> Option<Action> {
         self.steps.iter().find(|step| step.key == key).map(|step| step.action)
     }
@@ -60,19 +72,63 @@ impl Checker<'_> {
         let group_of = |index: &OpIndex| history.workload.group_of(self.op(*index).id);
         let groups: Vec<_> = indices.chunk_by(|a, b| group_of(a) == group_of(b)).collect();
         for group in groups {
-            let chains: Vec<_> =
-                group.iter().filter_map(|&it| self.read_chain(it, &reads)).collect();
+            let original = |index: &OpIndex| history.workload.original(self.op(*index).id);
+            let attempts: Vec<_> = group.chunk_by(|a, b| original(a) == original(b)).collect();
+            let chains: Vec<_> = attempts
+                .iter()
+                .filter_map(|it| self.read_chain(it, &reads, &mut present))
+                .collect();
             self.check_totals(&chains, &reads);
             for chain in &chains {
                 self.check_reply(chain, &chains, &reads);
-                present.extend(chain.is_whole.then_some(chain.index));
+                present.extend(self.check_name(chain, &chains));
             }
         }
         present
     }
 
-    fn read_chain(&mut self, index: OpIndex, reads: &FinalReads) -> Option<Chain> {
-        let (op, workload) = (self.op(index), &self.history.workload);
+    /// Stands for all the attempts at one chain.
+    fn merge_attempts(&mut self, attempts: &[OpIndex]) -> (OpIndex, Op) {
+        let replied = |&index: &OpIndex| self.op(index).answer.map_or(Time(u64::MAX), |it| it.0);
+        let first = attempts.iter().copied().min_by_key(replied).expect("there is one");
+        let mut op = Op { id: self.history.workload.original(self.op(first).id), ..self.op(first) };
+        for &index in attempts {
+            let other = self.op(index);
+            op.sent = op.sent.min(other.sent);
+            if other.answer.zip(op.answer).is_some_and(|(a, b)| a.1 != b.1) {
+                self.flag_events(
+                    Rule::ExactlyOnce,
+                    "one name gave two outcomes",
+                    &[op.at, other.at],
+                );
+            }
+        }
+        (first, op)
+    }
+
+    /// Returns the chain whose outcome a `CONFLICT` has shown.
+    fn check_name(&mut self, chain: &Chain, group: &[Chain]) -> Option<OpIndex> {
+        let is_contested = self.history.workload.naming(chain.op.id) == Naming::Contested;
+        let rival =
+            group.iter().find(|it| is_contested && it.op.id.serial == chain.op.id.serial ^ 1);
+        if chain.has_outcome() && rival.is_some_and(Chain::has_outcome) {
+            self.object(chain, rival, "two chains with one name have outcomes");
+        } else if chain.is_in_conflict() {
+            match rival.filter(|it| !it.is_in_conflict()) {
+                Some(rival) if !chain.is_whole => return Some(rival.index),
+                _ => self.object(chain, rival, "a chain got CONFLICT, and no other has its name"),
+            }
+        }
+        None
+    }
+
+    fn read_chain(
+        &mut self,
+        attempts: &[OpIndex],
+        reads: &FinalReads,
+        present: &mut Vec<OpIndex>,
+    ) -> Option<Chain> {
+        let ((index, op), workload) = (self.merge_attempts(attempts), &self.history.workload);
         let (steps, mut times) = (workload.steps(op.id), Vec::new());
         for &ChainStep { key, action } in steps.iter().filter(|step| step.action != Action::Set) {
             let Some(last) = reads.get(&key) else {
@@ -101,6 +157,13 @@ impl Checker<'_> {
             self.object(&chain, None, "a chain ran although its reply was a failed condition");
         } else if !chain.is_whole && !chain.replies.is_empty() && op.fate == Fate::Open {
             self.ops[index as usize].fate = Fate::Absent;
+        }
+        // If several may have run it, nothing shows which one did.
+        let may_have_run =
+            |it: &&OpIndex| !matches!(self.op(**it).fate, Fate::NotRun | Fate::ToldLost(_));
+        let mut suspects = attempts.iter().filter(may_have_run);
+        if let (true, first, None) = (chain.is_whole, suspects.next(), suspects.next()) {
+            present.push(*first.unwrap_or(&index));
         }
         let tally = &mut self.report.tally;
         tally.whole_chains += u64::from(chain.is_whole);

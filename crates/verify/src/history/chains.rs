@@ -4,6 +4,8 @@
 //! and two lists, on any shards. A chain marks each wallet that it debits or credits, as any write of
 //! a wallet does, and a pay-back takes the mark away again. The first few of a group have no
 //! conditions, and so put in the coins that the others contend for.
+//!
+//! Half are sent as `CHAIN ONCE`. They come in pairs, which different clients send at about the same time.
 
 use tidemark_command::Reply;
 use tidemark_dpr::ShardId;
@@ -18,6 +20,18 @@ const WALLETS: u32 = 4;
 const KEYS_PER_GROUP: u32 = WALLETS + 2;
 /// Set in the index of a chain's key.
 const CHAIN_KEY: u32 = 1 << 31;
+
+/// How a pair of chains is named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Naming {
+    None,
+    /// Each has its own name, which expires sooner than a gateway stops sending it again.
+    Brief,
+    /// The second is a repeat of the first.
+    Repeated,
+    /// They have one name and different steps, so only one may have an outcome.
+    Contested,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChainStep {
@@ -61,13 +75,45 @@ impl Workload {
         chain.serial / CHAINS_PER_GROUP
     }
 
+    pub fn naming(&self, op: OpId) -> Naming {
+        match self.hash(12, op.shard, op.serial / 2) % 8 {
+            _ if !self.is_chain(op) => Naming::None,
+            0 => Naming::Brief,
+            1 | 2 => Naming::Repeated,
+            3 => Naming::Contested,
+            _ => Naming::None,
+        }
+    }
+
+    /// The chain whose steps this one has.
+    pub fn original(&self, chain: OpId) -> OpId {
+        let is_repeated = self.naming(chain) == Naming::Repeated;
+        OpId { serial: chain.serial & !u32::from(is_repeated), ..chain }
+    }
+
+    /// The shard and number of its name, and its seconds.
+    fn name(&self, chain: OpId) -> Option<(ShardId, u32, u32)> {
+        let (number, seconds) = match self.naming(chain) {
+            Naming::None => return None,
+            Naming::Brief => (chain.serial, 1),
+            Naming::Repeated | Naming::Contested => (chain.serial & !1, u32::MAX),
+        };
+        let shard = self.hash(13, chain.shard, number) % self.shards() as u64;
+        Some((ShardId(shard as u16), number, seconds))
+    }
+
     /// Where an operation is sent.
     pub fn first_shard(&self, op: OpId) -> ShardId {
-        if self.is_chain(op) { self.steps(op)[0].key.shard } else { op.shard }
+        match self.name(op) {
+            Some((home, ..)) => home,
+            None if self.is_chain(op) => self.steps(op)[0].key.shard,
+            None => op.shard,
+        }
     }
 
     /// No two of them have the same key.
     pub fn steps(&self, chain: OpId) -> Vec<ChainStep> {
+        let chain = self.original(chain);
         let (slot, mut dice) =
             (chain.serial % CHAINS_PER_GROUP, self.hash(5, chain.shard, chain.serial));
         let mut roll = |sides: u64| {
@@ -121,6 +167,12 @@ impl Workload {
     }
 
     pub(super) fn chain_command(&self, chain: OpId) -> Words {
+        let mut head = vec![Words::CHAIN.to_owned()];
+        if let Some((home, number, seconds)) = self.name(chain) {
+            let key = self.key_name(home, format_args!("order:{number}"));
+            head.extend(["ONCE".into(), key, seconds.to_string()]);
+        }
+        let chain = self.original(chain);
         let words = |ChainStep { key, action }| match action {
             Action::Debit(amount) => vec![self.words("DEBIT", key, &[&amount.to_string()])],
             Action::Credit(amount) => vec![self.words("INCRBY", key, &[&amount.to_string()])],
@@ -129,14 +181,14 @@ impl Workload {
         };
         let commands = self.steps(chain).into_iter().flat_map(words);
         let commands = commands.flat_map(|it| [vec![";".into()], it.0]);
-        Words(std::iter::once(Words::CHAIN.into()).chain(commands.flatten()).collect())
+        Words(head.into_iter().chain(commands.flatten()).collect())
     }
 
     /// A history holds only a digest of a chain's replies, since most operations have one small reply.
     pub(super) fn chain_value(&self, reply: &Reply) -> Value {
         let Reply::Array(replies) = reply else {
             return Some(reply.into())
-                .filter(|&it| it == Value::Insufficient)
+                .filter(|it| matches!(it, Value::Insufficient | Value::Conflict))
                 .unwrap_or(Value::Garbled);
         };
         let values: Vec<_> = replies.iter().map(Value::from).collect();

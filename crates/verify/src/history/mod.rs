@@ -39,7 +39,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-pub use chains::ChainStep;
+pub use chains::{ChainStep, Naming};
 use serde::{Deserialize, Serialize};
 use tidemark_command::Reply;
 use tidemark_dpr::{Rollback, Time, WorldLine};

@@ -21,7 +21,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_command::{Reply, chain, encode_command, shard_of, slot_of};
+use tidemark_command::chain::Name;
+use tidemark_command::{Database, Reply, chain, encode_command, shard_of, slot_of};
 use tidemark_dpr::ShardId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -121,6 +122,8 @@ pub enum Value {
     Garbled,
     /// Of a chain whose conditions held. [`Workload::replies`] has them.
     Replies(u64),
+    /// Of a chain whose name holds another's outcome.
+    Conflict,
 }
 
 impl From<&Reply> for Value {
@@ -130,6 +133,7 @@ impl From<&Reply> for Value {
             Reply::Status(status) if status == "OK" => Value::Ok,
             Reply::Error(error) if Value::is_insufficient(error) => Value::Insufficient,
             Reply::Error(error) if error.starts_with("OOM") => Value::OutOfMemory,
+            Reply::Error(error) if error.starts_with("CONFLICT") => Value::Conflict,
             Reply::Int(n) => Value::Int(*n),
             Reply::Bulk(digits) => {
                 let number = str::from_utf8(digits).ok().and_then(|text| text.parse().ok());
@@ -148,6 +152,7 @@ impl fmt::Display for Value {
             Value::Ok => f.write_str("OK"),
             Value::Int(n) => n.fmt(f),
             Value::Insufficient => f.write_str("INSUFFICIENT"),
+            Value::Conflict => f.write_str("CONFLICT"),
             Value::OutOfMemory => f.write_str("OOM"),
             Value::Replies(_) => f.write_str("a reply for each step"),
             Value::Garbled => f.write_str("a reply of the wrong form"),
@@ -160,7 +165,7 @@ impl fmt::Display for Value {
 pub struct Words(pub Vec<String>);
 
 impl Words {
-    /// A chain is written as a transaction whose first command is this word.
+    /// A chain is written as a transaction whose first command is this word, with any `ONCE key seconds`.
     pub const CHAIN: &str = "CHAIN";
 
     pub fn is_chain(&self) -> bool {
@@ -177,9 +182,10 @@ impl Words {
     /// As `CHAIN` takes a chain, and a token's `TRANSACTION` a transaction.
     pub fn as_one_command(&self) -> Words {
         let Some(commands) = self.transaction() else { return Words(self.0.clone()) };
-        let name = if self.is_chain() { Words::CHAIN } else { "TRANSACTION" };
+        let head = self.0.iter().take_while(|&word| word != ";").cloned().collect();
+        let head = if self.is_chain() { head } else { vec!["TRANSACTION".into()] };
         let counted = commands.into_iter().flat_map(|it| [vec![it.0.len().to_string()], it.0]);
-        Words([name.into()].into_iter().chain(counted.flatten()).collect())
+        Words(head.into_iter().chain(counted.flatten()).collect())
     }
 
     /// Appends the command as the native protocol carries it.
@@ -189,6 +195,11 @@ impl Words {
         };
         if self.is_chain() {
             out.extend_from_slice(&chain::PREFIX);
+            if let [_, once, key, seconds, ..] = &self.0[..]
+                && once == "ONCE"
+            {
+                Name::encode(out, Database::SHARDED, key.as_bytes(), seconds.as_bytes());
+            }
             return commands.iter().for_each(|command| command.encode(out));
         }
         let mut encoded = vec![Vec::new(); commands.len()];
@@ -404,8 +415,12 @@ impl Workload {
         self.with_twin(words, key, action, 0)
     }
 
+    pub(super) fn key_name(&self, shard: ShardId, end: impl fmt::Display) -> String {
+        format!("{{{}}}{:x}:{end}", self.tags[shard.index()], self.seed)
+    }
+
     pub(super) fn words(&self, name: &str, key: Key, rest: &[&str]) -> Words {
-        let key_name = format!("{{{}}}{:x}:{}", self.tags[key.shard.index()], self.seed, key.index);
+        let key_name = self.key_name(key.shard, key.index);
         let scripting = self.scripting(key);
         if let Some(words) = scripting.and_then(|it| it.in_another_type(name, &key_name, rest)) {
             return words;

@@ -2,6 +2,8 @@
 //!
 //! The request is answered at once, with the chain's number while it is open. The reply follows on
 //! the same link when it closes. A client that loses the link, or sees a rollback, asks again.
+//!
+//! A request whose name an open chain has is deferred with that chain's number, and asks again when it closes.
 
 use std::fmt::Display;
 
@@ -54,7 +56,9 @@ impl Chains {
             }
             other => other,
         };
-        if let (Outcome::Ran(_), Some(number)) = (outcome, ChainNumber::in_receipt(&body)) {
+        if let (Outcome::Ran(_) | Outcome::Deferred, Some(number)) =
+            (outcome, ChainNumber::in_receipt(&body))
+        {
             self.drivers.add_waiter((request.shard, number), link, request.reply_limit, cx);
         }
         frame.reply(cx.links.out(link), |out| {
@@ -95,19 +99,27 @@ impl Chains {
         let mut turn = Turn { now, requests, runner: &mut self.runner };
         let (chain, run) = parse(commands, &mut turn)?;
         let shards = view.settings.shards;
-        if shard_of(chain.first().slot(), shards) != shard {
-            return Err("a chain must be sent to the shard of its first command".into());
+        if shard_of(chain.home_slot(), shards) != shard {
+            return Err("a chain must be sent to the shard of its name or its first command".into());
         }
         let window = cx.config.tuning.max_unsettled_chains;
         let outcome =
             operation.admit(cx, &mut turn, Cost::Writes(&run, commands.len()), |home, with| {
-                if let Some(outcome) =
-                    home.answer_known_chain(now.time, (request, claim), &run, body)
-                {
+                if let Some(outcome) = home.answer_known_chain(now.time, (request, claim), body) {
                     return Ok(outcome);
                 }
                 // Only now, since a repeat of an earlier release's chain must get that one's reply.
                 require_simple_steps(chain)?;
+                if let Some(name) = chain.name()
+                    && let Some(outcome) = home.answer_by_name(with, (request, claim), name, body)
+                {
+                    return Ok(outcome);
+                }
+                if claim.number != ONE_CHAIN_CLAIM
+                    && home.receipts.is_closed(claim.stamp, run.may_grow)
+                {
+                    return Ok(home.close(now.time, claim, request, &run, body));
+                }
                 let refusal = if home.lacks_memory_for_chain(with.budget, &run) {
                     Outcome::OutOfMemory
                 } else if home.files.defers_write(request, run.count, &mut with.budget.disks)
@@ -131,7 +143,7 @@ impl Chains {
 fn parse<'a>(request: &'a [u8], turn: &mut Turn) -> Result<(Chain<'a>, Run<'a>), String> {
     turn.requests.budget.spend(READINGS * request.len());
     let chain = Chain::parse(request).map_err(|error| error.to_string())?;
-    let run = Run::parse(chain.as_bytes()).map_err(|error| error.to_string())?;
+    let run = Run::parse(chain.writes()).map_err(|error| error.to_string())?;
     let mut bytes = 0;
     for (place, step) in (1..).zip(chain.steps()) {
         bytes += step.command.as_bytes().len();

@@ -4,7 +4,7 @@
 //! begun gives up what it holds, and waits. So no two chains ever wait for each other.
 
 use smallvec::SmallVec;
-use tidemark_command::chain::{Course, is_condition};
+use tidemark_command::chain::{Course, Name, is_condition};
 use tidemark_command::shard_of;
 use tidemark_dpr::{Epoch, ShardId};
 use tidemark_proto::{HoldRelease, View};
@@ -13,6 +13,8 @@ struct Check {
     shard: ShardId,
     /// A bit for each of the chain's commands there.
     indices: u64,
+    /// It is the home's, and the closing will write there whatever the steps come to.
+    has_name: bool,
     /// How the closing releases it. On the home, no later write survives without the closing.
     at_closing: HoldRelease,
     /// Whether the shard may have something to release.
@@ -21,28 +23,27 @@ struct Check {
     answered: Option<Epoch>,
 }
 
-/// In the order of their first commands.
-pub(super) struct Checks(SmallVec<[Check; 2]>);
+impl Check {
+    fn new(shard: ShardId, indices: u64, has_name: bool) -> Check {
+        let at_closing = HoldRelease::All;
+        Check { shard, indices, has_name, at_closing, was_asked: false, answered: None }
+    }
+}
+
+/// The home's, and then the others in the order of their first commands.
+pub(super) struct Checks(SmallVec<[Check; 3]>);
 
 pub(super) type Shards = SmallVec<[ShardId; 4]>;
 
 impl Checks {
     pub fn new(course: &Course, shards: usize) -> Checks {
-        let mut checks = SmallVec::<[Check; 2]>::new();
+        let of_name = |name: Name| Check::new(shard_of(name.as_step().slot(), shards), 0, true);
+        let mut checks: SmallVec<[Check; 3]> = course.name().map(of_name).into_iter().collect();
         for (index, step) in course.steps() {
             let (shard, indices) = (shard_of(step.slot(), shards), 1 << index);
             match checks.iter_mut().find(|check| check.shard == shard) {
                 Some(check) => check.indices |= indices,
-                None => {
-                    let at_closing = HoldRelease::All;
-                    checks.push(Check {
-                        shard,
-                        indices,
-                        at_closing,
-                        was_asked: false,
-                        answered: None,
-                    });
-                }
+                None => checks.push(Check::new(shard, indices, false)),
             }
             if is_condition(step.command) {
                 let earlier = checks[1..].iter_mut().filter(|it| it.indices & (indices - 1) != 0);
@@ -52,11 +53,12 @@ impl Checks {
         Checks(checks)
     }
 
-    /// The shards whose checks are missing or out of date, and that have one of the
+    /// The shards whose checks are missing or out of date, and that have the name, or one of the
     /// commands before index `end`.
     pub fn due(&self, view: &View, end: u32) -> Shards {
         let stands = |it: &Check| it.answered == Some(view.layout.shards[it.shard.index()].epoch);
-        let due = self.0.iter().filter(|it| it.indices.trailing_zeros() < end && !stands(it));
+        let matters = |it: &Check| it.has_name || it.indices.trailing_zeros() < end;
+        let due = self.0.iter().filter(|it| matters(it) && !stands(it));
         due.map(|check| check.shard).collect()
     }
 

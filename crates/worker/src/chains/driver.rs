@@ -24,8 +24,9 @@ pub(super) struct Driver {
     /// The home's epoch when the driver was made.
     pub epoch: Epoch,
     pub course: Course,
-    /// Whether its first step has run.
+    /// Whether its first step has run, or its home has logged that it may.
     pub has_begun: bool,
+    pub has_logged_beginning: bool,
     pub checks: Checks,
     pub rounds: u64,
     /// How many of this round's checks are with the peers.
@@ -51,11 +52,14 @@ pub(super) struct Driver {
 impl Driver {
     pub fn new(home: &Shard, number: ChainNumber, record: &ChainRecord, shards: usize) -> Driver {
         let course = Course::new(record.commands.clone());
+        let chains = home.receipts.chains();
+        let has_logged_beginning = chains.has_beginning(home.id, number);
         Driver {
             id: (home.id, number),
             opened_at: record.opened_at,
             epoch: home.epoch,
-            has_begun: home.receipts.chains().results(home.id, number).next().is_some(),
+            has_begun: has_logged_beginning || chains.results(home.id, number).next().is_some(),
+            has_logged_beginning,
             checks: Checks::new(&course, shards),
             course,
             rounds: 0,
@@ -87,6 +91,20 @@ impl Driver {
         }
     }
 
+    /// For a chain whose checks are done. With its first step elsewhere, no receipt on the home would tell
+    /// the next driver to keep its holds. One that is going to fail has no holds to keep.
+    pub fn must_log_beginning(&self) -> bool {
+        !self.has_begun
+            && self.checks.indices(self.id.0) & 1 == 0
+            && self.course.foreseen_failure().is_none()
+    }
+
+    /// Whether a rollback could have a chain that has stopped go on, with no new holds. It could keep
+    /// a first debit, or the beginning, and lose the failure.
+    pub fn may_go_on_after_rollback(&self) -> bool {
+        self.course.is_stopped() && (self.course.index() > 1 || self.has_logged_beginning)
+    }
+
     pub fn round(&self, worldline: WorldLine) -> CheckRound {
         (worldline, self.epoch, self.rounds)
     }
@@ -101,6 +119,9 @@ impl Driver {
             (self, self.checks.indices(shard));
         for index in set_bits(indices) {
             buffer.extend_from_slice(self.course.command_bytes(index as u8));
+        }
+        if let Some(name) = (shard == home).then(|| self.course.name()).flatten() {
+            buffer.extend_from_slice(name.as_step().command.as_bytes());
         }
         let round = self.round(view.frontier.worldline);
         CheckRequest { shard, home, chain, round, opened_at, has_begun, indices, commands: buffer }

@@ -298,14 +298,21 @@ impl Drive<'_, '_> {
         edges.retain(|edge| !frontier.cut.covers(edge.shard, edge.version));
         let operation = Operation::on(home, frontier.worldline);
         self.await_mirrors(home)?;
+        let (chain, begins) = (self.driver.id.1, self.driver.must_log_beginning());
         let depend = |shard: &mut Shard, with: &mut StepContext| {
             let first = shard.depend_on(None, with.now.time);
-            edges.iter().fold(first, |_, &edge| shard.depend_on(Some(edge), with.now.time))
+            let last = edges.iter().fold(first, |_, &it| shard.depend_on(Some(it), with.now.time));
+            if begins {
+                shard.record_beginning(chain);
+            }
+            last
         };
         let Ok(version) = operation.admit(self.cx, self.with, Cost::Nothing, depend) else {
             return self.put_off(Wait::Step(home));
         };
         self.driver.checked.clear();
+        self.driver.has_begun |= begins;
+        self.driver.has_logged_beginning |= begins;
         self.driver.last = Some(Edge { shard: home, version });
         self.driver.unmirrored = operation.unmirrored(self.cx).into_iter().collect();
         Continue(())
@@ -361,11 +368,12 @@ impl Drive<'_, '_> {
         let Driver { id: (home, chain), ref course, ref waiters, .. } = *self.driver;
         let mut reply = Vec::with_capacity(64);
         course.write_reply(&mut reply);
+        let outcome = course.name().and_then(|name| name.closing(&reply, self.buffer));
         let close = |shard: &mut Shard, with: &mut StepContext| {
-            shard.close_chain(with.now.time, chain, (course, &reply), closing.after)
+            shard.close_chain(with, chain, (course, &reply, outcome), closing.after)
         };
         let operation = Operation { shard: home, ..closing };
-        let Ok(version) = operation.admit(self.cx, self.with, Cost::Little, close) else {
+        let Ok(Some(version)) = operation.admit(self.cx, self.with, Cost::Little, close) else {
             return self.put_off(Wait::Step(home));
         };
         let (worldline, reply) = (closing.worldline, Bytes::from(reply));
@@ -374,9 +382,8 @@ impl Drive<'_, '_> {
             let closed = ChainClosed { worldline, home, chain, version, reply };
             self.cx.links.send(link, &WorkerToClient::ChainClosed(closed));
         }
-        // A rollback could keep the first debit of a chain that stopped later, and have it go on. So its
-        // shards keep their holds, until they ask and hear that the closing is committed.
-        if !(course.is_stopped() && course.index() > 1) {
+        // Otherwise its shards keep their holds, until they ask and hear that the closing is committed.
+        if !self.driver.may_go_on_after_rollback() {
             release(self.cx, self.peers, self.driver, true);
         }
         let queue = self.driver.waited_for.take();

@@ -1,6 +1,6 @@
 //! Chains: writes on many shards that all run or are all paid back.
 //!
-//! A chain's *home* is the shard of its first step, which records the whole chain. The home's worker
+//! A chain's *home* is the shard of its name, or else of its first step. It records the whole chain, and its worker
 //! then *drives* it. First every shard *checks* its steps, and holds their keys and memory for them.
 //! Then each step runs in turn, and at last the home closes the chain. Each of those depends on what
 //! came before. So a cut that has one step and lacks a later one also has the record, and whoever serves

@@ -19,9 +19,13 @@ use tidemark_proto::{
 };
 use tidemark_store::{Hold, Limits, Refusal, Rehearsal, StepFailure, set_bits};
 
+use super::names::Names;
 use super::{Shard, StepContext};
 use crate::budget::Budget;
 use crate::run::Run;
+
+/// About what a name's key takes, beside the name itself.
+const OUTCOME_BYTES: usize = 256;
 
 #[derive(Default)]
 struct Reservation {
@@ -74,9 +78,10 @@ impl Reservations {
 #[derive(Default)]
 struct Progress<'a> {
     findings: Findings,
-    /// The debits that have run.
-    debits: SmallVec<[Command<'a>; 2]>,
-    /// The commands that have not, and their indices.
+    /// What is held and not rehearsed: the debits that have run, and then the write of any name.
+    held: SmallVec<[Command<'a>; 2]>,
+    name: Option<Command<'a>>,
+    /// The commands that have not run, and their indices.
     steps: SmallVec<[Command<'a>; 4]>,
     indices: SmallVec<[u8; 8]>,
 }
@@ -101,10 +106,11 @@ impl Shard {
         if Budget::is_long_to_read(commands.len()) && !is_final {
             return StepResult::TooLong;
         }
-        let Some(Progress { mut findings, debits, steps, indices }) = self.progress(request) else {
+        let Some(Progress { mut findings, held, name, steps, indices }) = self.progress(request)
+        else {
             return StepResult::Later;
         };
-        let needs_room = !has_begun && steps.iter().any(|step| step.may_grow());
+        let needs_room = !has_begun && (name.is_some() || steps.iter().any(|step| step.may_grow()));
         if needs_room && self.files.room_bytes < commands.len() as u64 {
             return StepResult::Later;
         }
@@ -129,13 +135,17 @@ impl Shard {
         let limits = Limits { memory_bytes, keeps_holds: false, ..limits };
         let time = self.reservations.time_of((home, chain), &steps, now.wall);
         let on = (&mut self.store, &mut self.changes);
-        let Rehearsal { mut failure, hold, memory_bytes, work } =
-            Rehearsal::of((&debits, &steps), on, time, limits);
+        let Rehearsal { mut failure, mut hold, mut memory_bytes, work } =
+            Rehearsal::of((&held, &steps), on, time, limits);
+        let name_bytes = name.map_or(0, |it| it.as_bytes().len() + OUTCOME_BYTES);
+        memory_bytes += name_bytes;
         self.note_changes(now.time);
         // The memory is spent as work, so that the worker is weighed again.
         budget.spend(work.max(memory_bytes));
-        if needs_room && budget.is_out_of_memory() {
-            let place = steps.iter().position(|step| step.may_grow()).expect("one needs room");
+        if needs_room
+            && budget.is_out_of_memory()
+            && let Some(place) = steps.iter().position(|step| step.may_grow())
+        {
             failure.get_or_insert((place, StepFailure::Limit(Refusal::Memory)));
         }
         budget.has_lacked_memory |=
@@ -150,6 +160,17 @@ impl Shard {
             Some((place, StepFailure::Error(error))) => Some((indices[place], error)),
             None => None,
         };
+        if let Some(name) = name.filter(|_| !has_begun) {
+            let free_bytes = limits.memory_bytes.saturating_sub(self.store.memory_bytes());
+            if budget.is_out_of_memory() || memory_bytes > free_bytes {
+                // It comes before any other failure, since that would be an outcome to write.
+                findings.failure = Some((0, Refusal::Memory.to_string()));
+                budget.has_lacked_memory = true;
+            }
+            if findings.failure.is_some() {
+                (hold, memory_bytes) = (Hold::of_write(name, time), name_bytes);
+            }
+        }
         if needs_room && findings.failure.is_none() {
             // Its steps will not wait for room on the disks, so it must.
             let bytes = commands.len().max(memory_bytes) as u64;
@@ -159,7 +180,7 @@ impl Shard {
             self.files.room_bytes = left;
         }
         let version = self.depend_on(None, now.time);
-        if !keeps_hold && (has_begun || findings.failure.is_none()) {
+        if !keeps_hold && (has_begun || findings.failure.is_none() || name.is_some()) {
             let kept = self.reservations.by_chain.entry((home, chain)).or_default();
             (kept.round, kept.opened_at, kept.is_old) = (round, opened_at, false);
             let asker = ((opened_at, home, chain), has_begun);
@@ -199,8 +220,9 @@ impl Shard {
         self.reservations.bytes
     }
 
-    /// Replaces every reservation with the holds that are logged.
+    /// Replaces every reservation with the holds that are logged, and the names with the records' own.
     pub(crate) fn restore_holds(&mut self) {
+        self.names = Names::of(self.receipts.chains());
         let holds = self.store.holds();
         (*holds, self.reservations) = Default::default();
         for (chain, mut logged) in self.receipts.chains().holds() {
@@ -233,21 +255,23 @@ impl Shard {
 
     /// `None` if the request is malformed.
     fn progress<'a>(&self, request: CheckRequest<'a>) -> Option<Progress<'a>> {
-        let (mut progress, mut unrun) = (Progress::default(), request.indices);
-        for (index, result) in self.receipts.chains().results(request.home, request.chain) {
-            let bit = 1u64.checked_shl(index.into()).unwrap_or(0);
-            progress.findings.note_receipt(index, result, request.indices & bit != 0);
-            unrun &= !bit;
-        }
+        let mut unrun = request.indices;
+        let receipts = self.receipts.chains().results(request.home, request.chain);
+        let receipts = receipts.inspect(|&(index, _)| unrun &= !1u64.unbounded_shl(index.into()));
+        let findings = Findings::of_receipts(receipts, request.indices);
+        let mut progress = Progress { findings, ..Progress::default() };
         let run = Run::parse(request.commands).ok()?;
-        for (index, command) in set_bits(request.indices).zip(run.commands()) {
+        let mut commands = run.commands();
+        for (index, command) in set_bits(request.indices).zip(&mut commands) {
             if unrun >> index & 1 == 1 {
                 progress.steps.push(command);
                 progress.indices.push(index as u8);
             } else if is_condition(command) {
-                progress.debits.push(command);
+                progress.held.push(command);
             }
         }
+        progress.name = commands.next();
+        progress.held.extend(progress.name);
         Some(progress)
     }
 

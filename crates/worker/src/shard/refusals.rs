@@ -130,7 +130,7 @@ impl Shard {
 
     /// Refuses a token's write with no receipt, and with it every like write whose token is no newer.
     #[cold]
-    pub(super) fn close(
+    pub(crate) fn close(
         &mut self,
         now: Time,
         claim: &Claim,
@@ -139,13 +139,17 @@ impl Shard {
         out: &mut Vec<u8>,
     ) -> Outcome {
         reached("worker: refuses a token's write by its stamp");
-        self.receipts.release_before(claim);
-        self.receipts.close(claim.stamp, run.may_grow);
-        self.tail.iter_mut().for_each(|tail| self.receipts.note_closed(&mut tail.receipts));
+        self.close_stamp(claim, run.may_grow);
         fail_each(run, OUT_OF_MEMORY, out);
         self.record_operation(request.after, now);
         self.counts.operations += u64::from(run.count);
         self.ran()
+    }
+
+    pub(super) fn close_stamp(&mut self, claim: &Claim, may_grow: bool) {
+        self.receipts.release_before(claim);
+        self.receipts.close(claim.stamp, may_grow);
+        self.tail.iter_mut().for_each(|tail| self.receipts.note_closed(&mut tail.receipts));
     }
 
     /// Refuses a request in a slot, which then takes no number. A first attempt that finds no memory

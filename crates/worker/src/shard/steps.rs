@@ -41,13 +41,12 @@ impl Shard {
         &mut self,
         now: Time,
         (request, claim): (&Request, &Claim),
-        run: &Run,
         out: &mut Vec<u8>,
     ) -> Option<Outcome> {
         let after = request.after.map_or(Version(0), |after| after.version);
         self.advance_to(after.max(claim.stamp.version()), now);
         let outcome = match self.receipts.check(claim, self.versions.open()) {
-            Verdict::New => return self.doubt_chain(now, (request, claim), run, out),
+            Verdict::New => return self.doubts_chain(request, claim).then_some(Outcome::Doubted),
             Verdict::Stale => return Some(Outcome::Stale),
             Verdict::Repeat { version, replies } => {
                 let is_open = ChainNumber::in_receipt(replies).is_some();
@@ -71,23 +70,13 @@ impl Shard {
 
     /// A chain with no receipt is judged as a token's write is. But one that has no token has only one
     /// sender, so no attempt at it outlives a rollback, and no refusal of it closes a stamp.
-    fn doubt_chain(
-        &mut self,
-        now: Time,
-        (request, claim): (&Request, &Claim),
-        run: &Run,
-        out: &mut Vec<u8>,
-    ) -> Option<Outcome> {
+    fn doubts_chain(&self, request: &Request, claim: &Claim) -> bool {
         let Caller::Session(name) = claim.caller else { unreachable!("a chain has a session") };
-        let Some(token) = request.token.filter(|it| it.number != ONE_CHAIN_CLAIM) else {
-            let may_have_run = self.receipts.may_have_forgotten(name, claim.stamp);
-            return (may_have_run && claim.attempt != Attempt::Retry).then_some(Outcome::Doubted);
-        };
-        if claim.attempt != Attempt::Retry && self.may_be_late(token, claim.stamp) {
-            return Some(Outcome::Doubted);
-        }
-        let is_closed = self.receipts.is_closed(claim.stamp, run.may_grow);
-        is_closed.then(|| self.close(now, claim, request, run, out))
+        claim.attempt != Attempt::Retry
+            && match request.token.filter(|it| it.number != ONE_CHAIN_CLAIM) {
+                Some(token) => self.may_be_late(token, claim.stamp),
+                None => self.receipts.may_have_forgotten(name, claim.stamp),
+            }
     }
 
     /// A chain's record and receipt take memory here, wherever its commands run.
@@ -144,7 +133,17 @@ impl Shard {
         let version = self.depend_on(after, now.time);
         let record = ChainRecord { caller, opened_at: now.wall, commands: chain.as_bytes().into() };
         let notes = self.tail.as_mut().map(|tail| &mut tail.receipts);
-        (self.receipts.open_chain(claim, record.clone(), version, notes), record)
+        let number = self.receipts.open_chain(claim, record.clone(), version, notes);
+        chain.name().inspect(|&name| self.names.insert(name, number));
+        (number, record)
+    }
+
+    /// Call it within an operation that depends on all the chain's checks.
+    pub fn record_beginning(&mut self, number: ChainNumber) {
+        if !planted("chains: the home logs no beginning") {
+            let notes = self.tail.as_mut().map(|tail| &mut tail.receipts);
+            self.receipts.record_beginning((self.id, number), notes);
+        }
     }
 
     /// Records an operation that follows `after`, and returns its version.
@@ -256,21 +255,27 @@ impl Shard {
         }
     }
 
-    /// Removes the record of a chain that is over, and stores its reply. `after` is its last step.
+    /// Removes the record of a chain that is over, stores its reply, and writes any `outcome` to its name's
+    /// key. `after` is its last step. It does none of that if the store refuses the write.
     pub fn close_chain(
         &mut self,
-        now: Time,
+        with: &mut StepContext,
         number: ChainNumber,
-        (course, reply): (&Course, &[u8]),
+        (course, reply, outcome): (&Course, &[u8], Option<Step>),
         after: Option<Edge>,
-    ) -> Version {
+    ) -> Option<Version> {
+        let now = with.now.time;
         after.into_iter().for_each(|after| self.advance_to(after.version, now));
+        if outcome.is_some_and(|write| !self.write_outcome(with, write)) {
+            return None;
+        }
+        course.name().inspect(|&name| self.names.remove(name));
         let (open, failure) = (self.versions.open(), course.describe_failure());
         let notes = self.tail.as_mut().map(|tail| &mut tail.receipts);
         self.receipts.close_chain(number, (reply, failure.as_deref()), open, notes);
         self.receipt_bytes += reply.len();
         self.record_operation(after, now);
-        open
+        Some(open)
     }
 
     pub fn chain_counts(&self) -> ChainCounts {

@@ -19,6 +19,12 @@ fn encoded(items: &[Item]) -> Vec<u8> {
     out
 }
 
+/// What a shard with one receipt says.
+fn found(index: u8, result: &[Item], has_command: bool) -> Findings {
+    let result = encoded(result);
+    Findings::of_receipts([(index, &result[..])].into_iter(), u64::from(has_command) << index)
+}
+
 /// Gives these results to the steps that are run, and names every step's key and role.
 fn follow(course: &mut Course, results: &[&[Item]]) -> String {
     let (mut results, mut steps) = (results.iter(), Vec::new());
@@ -112,18 +118,16 @@ fn a_pay_back_that_fails_is_in_the_reply() {
 
 #[test]
 fn a_debit_that_fails_on_an_emptied_shard_pays_nothing_back_if_a_credit_has_run() {
-    let (mut course, mut found) = (course(&TRADE), Findings::default());
-    found.note_receipt(2, &encoded(RAN), true);
-    course.learn(found);
+    let mut course = course(&TRADE);
+    course.learn(found(2, RAN, true));
     assert_eq!(follow(&mut course, &[RAN, FAILED, RAN, RAN]), "a b c d");
     assert!(course.describe_failure().is_some());
 }
 
 #[test]
 fn a_debit_that_took_nothing_from_an_emptied_shard_is_not_paid_back() {
-    let (mut course, mut found) = (course(&TRADE), Findings::default());
-    found.note_receipt(2, &encoded(FAILED), true);
-    course.learn(found);
+    let mut course = course(&TRADE);
+    course.learn(found(2, FAILED, true));
     assert_eq!(follow(&mut course, &[RAN, FAILED, FAILED, RAN]), "a b c back:a");
 }
 
@@ -131,17 +135,23 @@ fn a_debit_that_took_nothing_from_an_emptied_shard_is_not_paid_back() {
 fn no_credit_follows_a_pay_back_although_the_failure_has_been_lost() {
     // The second is as 0.2.0 wrote it.
     for (receipt, has_command) in [(&[Item::Int(9), PAID_BACK][..], true), (RAN, false)] {
-        let (mut course, mut found) = (course(&TRADE), Findings::default());
-        found.note_receipt(2, &encoded(receipt), has_command);
-        course.learn(found);
+        let mut course = course(&TRADE);
+        course.learn(found(2, receipt, has_command));
         assert_eq!(follow(&mut course, &[RAN, RAN]), "a fail:b back:a");
     }
 }
 
 #[test]
 fn a_chain_that_an_earlier_release_took_past_a_failure_is_finished() {
-    let (mut course, mut found) = (course(&TRADE), Findings::default());
-    found.note_receipt(3, &encoded(RAN), true);
-    course.learn(found);
+    let mut course = course(&TRADE);
+    course.learn(found(3, RAN, true));
     assert_eq!(follow(&mut course, &[RAN, RAN, FAILED, RAN]), "a b c d");
+}
+
+#[test]
+fn a_chain_stops_where_it_did_although_the_shard_of_its_first_pay_back_has_been_lost() {
+    let mut course = course(&["DEBIT a 1", "DEBIT b 1", "DEBIT c 1", "INCR d"]);
+    let (debit, pay_back) = (encoded(RAN), encoded(&[Item::Int(9), PAID_BACK]));
+    course.learn(Findings::of_receipts([(1, &debit[..]), (4, &pay_back[..])].into_iter(), 0b10));
+    assert_eq!(follow(&mut course, &[RAN, RAN, RAN, RAN]), "a b fail:c back:a back:b");
 }

@@ -4,6 +4,7 @@
 mod connection;
 mod final_read;
 mod native;
+mod orders;
 mod queues;
 pub(super) mod resp;
 mod stock;
@@ -222,6 +223,11 @@ impl Load {
         for library in libraries {
             let (shared, rng) = (shared.clone(), SmallRng::from_rng(&mut seeds));
             threads.push(thread::spawn(move || stock::run(&shared, &library, rng)));
+        }
+        if mix.has_chains && shared.target.has_plain_ports {
+            let (shared, rng) = (shared.clone(), SmallRng::from_rng(&mut seeds));
+            let run = move || orders::run(&shared, rng);
+            threads.push(thread::spawn(|| Ok(Records { sessions: run(), ..Records::default() })));
         }
         for actor in Actor::cast(queues::PAUSE_MS).filter(|_| mix.has_queues) {
             let (shared, rng) = (shared.clone(), SmallRng::from_rng(&mut seeds));

@@ -135,7 +135,7 @@ pub fn outcome(ask: Ask, reply: &Reply) -> Outcome {
             Some("INDOUBT") if error.contains("the session is halted") => Some(Outcome::Halted),
             Some("INDOUBT") => Some(Outcome::Unknown),
             Some("BADTOKEN") => Some(Outcome::Expired),
-            Some(_) if Value::from(reply) == Value::Insufficient => {
+            Some(_) if matches!(reply.into(), Value::Insufficient | Value::Conflict) => {
                 Some(Outcome::Value(reply.into()))
             }
             _ => None,

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidemark_command::{Command, Reply, Route, encode_command, parse_int, shard_of};
+use tidemark_command::{Command, Reply, Route, encode_command, parse_int, shard_of, slot_of};
 use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ShardId, Time};
 use tidemark_gateway::{Port, Ports};
@@ -268,6 +268,7 @@ fn owners_in(reply: &Reply, shards: usize) -> Vec<(ShardId, SocketAddr)> {
 
 fn shard_for(words: &[&[u8]], shards: usize) -> Option<ShardId> {
     let words = match words {
+        [b"CHAIN", b"ONCE", key, ..] => return Some(shard_of(slot_of(key), shards)),
         [b"CHAIN" | b"TRANSACTION", count, rest @ ..] => &rest[..parse_int(count)? as usize],
         _ => words,
     };

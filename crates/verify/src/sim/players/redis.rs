@@ -1,6 +1,7 @@
 //! A Redis client with one session: its connection's own, or a token.
 //!
-//! Some connections never send `SESSION BEGIN`, and take every answer to be committed.
+//! Some connections never send `SESSION BEGIN`, and take every answer to be committed. Their
+//! `CHAIN ONCE` belongs to no session, so it is recorded as if on the durable port.
 //!
 //! A token player sometimes has an attempt held up in the network, gives up on it, and retries
 //! elsewhere. It keeps listening to the first connection, so that the late reply is checked too.
@@ -17,7 +18,7 @@ use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
 use tidemark_gateway::Port;
 
 use super::{Move, Player};
-use crate::history::{Ask, OpId, Outcome, SessionKind, Value, Words, Workload};
+use crate::history::{Ask, Naming, OpId, Outcome, SessionKind, SessionLog, Value, Words, Workload};
 use crate::sim::env::Env;
 use crate::sim::network::{Arrival, Me, Socket};
 use crate::sim::process::{Inbox, Program};
@@ -178,9 +179,11 @@ impl RedisClient {
             interpret(workload, ask.unwrap_or(Ask::Ack(WorldLine(0))), reply, self.has_token());
         self.token = token.or(self.token.take());
         let is_over = matches!(outcome, Outcome::Expired | Outcome::Error(_));
-        let is_final = self.is_stock && matches!(outcome, Outcome::Value(_));
+        let is_final = self.is_stock
+            && matches!(outcome, Outcome::Value(_))
+            && !ask.is_some_and(|ask| self.is_outside_session(env, ask));
         if let Some(ask) = ask {
-            self.player.record(env, sent, ask, outcome);
+            self.record(env, sent, ask, outcome);
         }
         if is_final {
             let (committed, issued) = (self.player.issued, Some(self.player.issued));
@@ -193,6 +196,20 @@ impl RedisClient {
             self.timeout = None;
             self.player.rest(env);
         }
+    }
+
+    fn is_outside_session(&self, env: &Env, ask: Ask) -> bool {
+        let has_name = |op| env.history.workload.naming(op) != Naming::None;
+        self.is_stock && matches!(ask, Ask::Do(op) if has_name(op))
+    }
+
+    fn record(&mut self, env: &mut Env, sent: Time, ask: Ask, outcome: Outcome) {
+        if !self.is_outside_session(env, ask) {
+            return self.player.record(env, sent, ask, outcome);
+        }
+        let mut log = SessionLog::new(SessionKind::Durable);
+        log.record(sent, env.now, ask, outcome);
+        env.history.sessions.push(log);
     }
 
     /// The connection has broken, or has been silent for too long.
@@ -221,8 +238,8 @@ impl RedisClient {
         if self.timeout.take().is_some() || !self.asked.is_empty() {
             self.player.rest(env);
         }
-        for (sent, ask) in self.asked.drain(..) {
-            ask.into_iter().for_each(|ask| self.player.record(env, sent, ask, outcome.clone()));
+        for (sent, ask) in std::mem::take(&mut self.asked) {
+            ask.into_iter().for_each(|ask| self.record(env, sent, ask, outcome.clone()));
         }
         if !self.has_token() {
             self.start_over(env);
@@ -302,7 +319,11 @@ pub fn interpret(
         (_, Reply::Error(error), _) if has_token && error.starts_with("OOM") => {
             (Outcome::Error(error.as_str().into()), None)
         }
-        (_, Reply::Error(error), _) if !Value::is_insufficient(error) => (refusal(error), None),
+        (_, Reply::Error(error), _)
+            if !matches!((&reply).into(), Value::Insufficient | Value::Conflict) =>
+        {
+            (refusal(error), None)
+        }
         (Ask::Ack(_), Reply::Bulk(token), _) => (Outcome::Acked, text(token)),
         (Ask::Ack(_), Reply::Status(_), _) => (Outcome::Acked, None),
         (Ask::Info, &Reply::Int(committed), _) => {

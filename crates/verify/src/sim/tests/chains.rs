@@ -41,6 +41,7 @@ mod planted {
         a_floor_that_skips_a_chain_is_caught: "chains: the floor skips one",
         an_answer_before_its_commit_is_caught: "chains: the answer does not wait",
         a_stored_reply_with_its_old_version_is_caught: "chains: the stored reply keeps its old version",
+        a_name_that_a_rollback_frees_is_caught: "chains: restore no name",
         a_chain_that_began_called_not_run_is_caught: "chains: TRYAGAIN after a step",
     }
 

@@ -1,0 +1,230 @@
+//! The name of a `CHAIN ONCE`, and the outcome that its key holds.
+//!
+//! In a request and in a record, a name is [`MARK`] and a `SETEX` with no value, before the steps. The
+//! closing runs that command with the outcome for its value. An outcome is stored, so its form must not
+//! change. It is text, so that any client can read it: a digest of the steps, and a line for each item of the reply.
+//!
+//! ```text
+//! ONCE 9f2c…e1
+//! *2
+//! :70
+//! :30
+//! ```
+
+use std::io::Write;
+
+use super::simple::MAX_LIFETIME;
+use super::{ChainError, Role, Step, commands_in, lacked_memory};
+use crate::reply::{Item, Reader};
+use crate::{Command, Database, encode_command, parse_int};
+
+/// No command starts with this, so no record of a chain that has no name does.
+const MARK: [u8; 2] = [0, 0xC1];
+const HEAD: &[u8] = b"ONCE ";
+const DIGEST_DIGITS: usize = 32;
+const CONFLICT: &str = "CONFLICT this name's key holds something other than the outcome of these \
+    steps; nothing was changed";
+
+#[derive(Clone, Copy, Debug)]
+pub struct Name<'a> {
+    command: Command<'a>,
+    /// The commands of its chain.
+    steps: &'a [u8],
+}
+
+impl<'a> Name<'a> {
+    /// No outcome is longer.
+    pub const MAX_OUTCOME_BYTES: usize = 64 << 10;
+
+    /// Appends a name to a request that so far has only its prefix.
+    pub fn encode(out: &mut Vec<u8>, database: Database, key: &[u8], seconds: &[u8]) {
+        out.extend_from_slice(&MARK);
+        database.write_prefix(out);
+        encode_command(out, &[b"setex", key, seconds, b""]);
+    }
+
+    /// Parts what follows a chain's prefix into any name, and the steps.
+    pub fn split(bytes: &'a [u8]) -> Result<(Option<Name<'a>>, &'a [u8]), ChainError> {
+        let Some(marked) = bytes.strip_prefix(&MARK) else { return Ok((None, bytes)) };
+        let (command, steps) = Command::parse(marked)?;
+        let seconds = command.args().nth(1).and_then(parse_int);
+        match seconds.filter(|_| command.spec().name == "setex") {
+            Some(1..=MAX_LIFETIME) => Ok((Some(Name { command, steps }), steps)),
+            _ => Err(ChainError::Lifetime),
+        }
+    }
+
+    /// The write that a check must allow for. Its value is left out.
+    pub fn as_step(self) -> Step<'a> {
+        Step { command: self.command, role: Role::Forward }
+    }
+
+    pub fn key(self) -> &'a [u8] {
+        self.command.args().bytes()
+    }
+
+    pub fn seconds(self) -> &'a [u8] {
+        self.command.args().nth(1).unwrap_or_default()
+    }
+
+    /// The write with which a chain closes, unless its reply is no outcome.
+    pub fn closing<'b>(self, reply: &[u8], out: &'b mut Vec<u8>) -> Option<Step<'b>> {
+        if lacked_memory(reply) {
+            return None;
+        }
+        let mut value = Vec::with_capacity(128);
+        self.write_head(&mut value);
+        let mut items = Reader::new(reply);
+        while let Ok(item) = items.next() {
+            write_line(item, &mut value);
+        }
+        out.clear();
+        self.command.database().write_prefix(out);
+        encode_command(out, &[b"setex", self.key(), self.seconds(), &value]);
+        Some(Step { command: Command::parse(out).ok()?.0, role: Role::Forward })
+    }
+
+    /// Appends the reply to a repeat whose key exists. It has no `value` unless it is a string.
+    pub fn write_repeat(self, value: Option<&[u8]>, out: &mut Vec<u8>) {
+        let start = out.len();
+        self.write_head(out);
+        let lines = value.and_then(|value| value.strip_prefix(&out[start..]));
+        out.truncate(start);
+        // Anyone may write to the key, so nothing in it is trusted.
+        if lines.and_then(|lines| read_lines(lines, out)).is_none() {
+            out.truncate(start);
+            Item::Error(CONFLICT).encode(out);
+        }
+    }
+
+    /// The digest ignores the case of a command's name, in which libraries differ.
+    fn write_head(self, out: &mut Vec<u8>) {
+        let start = out.len();
+        for command in commands_in(self.steps) {
+            let args = command.args();
+            out.extend_from_slice(&(args.len() as u32).to_le_bytes());
+            for word in std::iter::once(command.spec().name.as_bytes()).chain(args) {
+                out.extend_from_slice(&(word.len() as u32).to_le_bytes());
+                out.extend_from_slice(word);
+            }
+        }
+        let digest = blake3::hash(&out[start..]).to_hex();
+        out.truncate(start);
+        out.extend_from_slice(HEAD);
+        out.extend_from_slice(&digest.as_bytes()[..DIGEST_DIGITS]);
+    }
+}
+
+fn write_line(item: Item, out: &mut Vec<u8>) {
+    let mut line = |kind: u8, text: &[u8]| {
+        out.extend_from_slice(&[b'\n', kind]);
+        out.extend_from_slice(text);
+    };
+    match item {
+        Item::Array(count) => line(b'*', itoa::Buffer::new().format(count).as_bytes()),
+        Item::Int(number) => line(b':', itoa::Buffer::new().format(number).as_bytes()),
+        Item::Status(text) => line(b'+', text.as_bytes()),
+        Item::Error(text) => line(b'-', text.replace(['\r', '\n'], " ").as_bytes()),
+        // It is a stream's id.
+        Item::Bulk(text) => line(b'$', text),
+        Item::Double(score) => write!(out, "\n,{score:?}").expect("a vector takes any write"),
+        _ => unreachable!("no simple step has such a reply"),
+    }
+}
+
+/// Appends the reply, if the lines are one error, or one array of scalars.
+fn read_lines(lines: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    let text = str::from_utf8(lines).ok().filter(|it| !it.contains('\r'))?;
+    let mut items = text.strip_prefix('\n')?.split('\n').map(read_line);
+    let first = items.next()?.filter(|it| matches!(it, Item::Array(_) | Item::Error(_)))?;
+    first.encode(out);
+    for _ in 0..first.children() {
+        items.next()?.filter(|it| !matches!(it, Item::Array(_)))?.encode(out);
+    }
+    items.next().is_none().then_some(())
+}
+
+fn read_line(line: &str) -> Option<Item<'_>> {
+    let (kind, text) = line.split_at_checked(1)?;
+    Some(match kind {
+        "*" => Item::Array(text.parse().ok()?),
+        ":" => Item::Int(text.parse().ok()?),
+        "+" => Item::Status(text),
+        "-" => Item::Error(text),
+        "$" => Item::Bulk(text.as_bytes()),
+        "," => Item::Double(text.parse().ok().filter(|it: &f64| !it.is_nan())?),
+        _ => return None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Reply;
+    use crate::chain::{Chain, PREFIX};
+
+    fn request(seconds: &str, steps: &[&str]) -> Vec<u8> {
+        let mut out = PREFIX.to_vec();
+        Name::encode(&mut out, Database::SHARDED, b"order", seconds.as_bytes());
+        for step in steps {
+            encode_command(&mut out, &step.split(' ').map(str::as_bytes).collect::<Vec<_>>());
+        }
+        out
+    }
+
+    fn outcome(steps: &[&str], reply: &Reply) -> Option<Vec<u8>> {
+        let (request, mut encoded, mut out) = (request("60", steps), Vec::new(), Vec::new());
+        reply.encode(&mut encoded);
+        let closing = Chain::parse(&request).unwrap().name().unwrap().closing(&encoded, &mut out);
+        Some(closing?.command.args().last().unwrap().to_vec())
+    }
+
+    fn repeat(steps: &[&str], value: &[u8]) -> Reply {
+        let (request, mut out) = (request("5", steps), Vec::new());
+        Chain::parse(&request).unwrap().name().unwrap().write_repeat(Some(value), &mut out);
+        Reply::decode(&out).unwrap().0
+    }
+
+    #[test]
+    fn the_same_steps_get_the_stored_reply_and_others_a_conflict() {
+        let scalars = [
+            Reply::Int(-7),
+            Reply::Status("OK".into()),
+            Reply::Bulk(b"17-0".to_vec()),
+            Reply::Double(0.1),
+            Reply::Double(f64::INFINITY),
+            Reply::Error("ERR command 2 did not run".into()),
+        ];
+        for reply in [Reply::Array(scalars.into()), Reply::Error("INSUFFICIENT gold".into())] {
+            let value = outcome(&["DEBIT a 1", "SET b c"], &reply).unwrap();
+            assert_eq!(repeat(&["debit a 1", "Set b c"], &value), reply);
+            for other in [&["DEBIT a 1"][..], &["DEBIT a 1", "SET b C"], &["DEBIT a 1", "SET bc "]]
+            {
+                assert_eq!(repeat(other, &value), Reply::Error(CONFLICT.into()));
+            }
+        }
+        assert_eq!(outcome(&["INCR a"], &Reply::Error("OOM no room".into())), None);
+    }
+
+    #[test]
+    fn a_stored_outcome_keeps_its_form_and_a_damaged_one_is_a_conflict() {
+        let value = outcome(&["INCR a"], &Reply::Array(vec![Reply::Int(1)])).unwrap();
+        assert_eq!(str::from_utf8(&value), Ok("ONCE 5d3750001eceb1228efffe6e59c7cd46\n*1\n:1"));
+        let head = &value[..HEAD.len() + DIGEST_DIGITS];
+        for rest in ["", "\n", "\n:1", "\n*2\n:1", "\n*1\n:1\n:1", "\n*1\n*0", "\n-a\rb", "\né"] {
+            let damaged = [head, rest.as_bytes()].concat();
+            assert_eq!(repeat(&["INCR a"], &damaged), Reply::Error(CONFLICT.into()), "{rest:?}");
+        }
+    }
+
+    #[test]
+    fn a_name_needs_a_lifetime_and_steps_that_leave_its_key_alone() {
+        let error = |seconds, steps: &[&str]| Chain::parse(&request(seconds, steps)).err();
+        assert_eq!(error("1", &["INCR a"; 64]), None);
+        for seconds in ["0", "-1", "1.5", "soon", "1000000000000001"] {
+            assert_eq!(error(seconds, &["INCR a"]), Some(ChainError::Lifetime));
+        }
+        assert_eq!(error("1", &[]), Some(ChainError::Empty));
+        assert_eq!(error("1", &["INCR a", "DEL {order}1 order"]), Some(ChainError::OwnName));
+    }
+}
