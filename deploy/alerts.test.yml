@@ -97,3 +97,17 @@ tests:
             exp_annotations:
               summary: Worker 1 of node 2 is at its memory limit, and refuses writes. Delete keys, raise `max_memory` or add a node.
       - {eval_time: 3m, alertname: TidemarkMemoryFull}
+
+  - name: an archive that stays a minute behind pages, and one that catches up after a failover does not
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_archive_lag_seconds{instance="a"}', values: 1 70 1 1 stale}
+      - {series: 'tidemark_archive_lag_seconds{instance="b"}', values: _x4 15+15x12}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: TidemarkArchiveBehind}
+      - eval_time: 4m
+        alertname: TidemarkArchiveBehind
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The archive is over a minute behind. `tidemark status` says why.

@@ -31,6 +31,13 @@ groups:
         annotations:
           summary: "{{ $value }} shards refuse writes, because their disks are full or failing"
 
+      - alert: TidemarkArchiveBehind
+        expr: max(tidemark_archive_lag_seconds) > 60
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The archive is over a minute behind. `tidemark status` says why.
+
       - alert: TidemarkMemoryFull
         expr: max by (node, worker) (tidemark_worker_memory_full) == 1
         for: 10s

@@ -354,6 +354,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 910 | [Commits wait for a late etcd, and leases do not](910-commits-wait-for-etcd.md) |
 | 891 | [The request path's changes, read by someone else](891-the-request-path-read-by-someone-else.md) |
 | 900 | [A thousand machines](900-a-thousand-machines.md) |
+| 970 | [Writing the archive](970-writing-the-archive.md) |
 
 ## Bugs
 

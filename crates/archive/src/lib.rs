@@ -13,6 +13,7 @@ mod index;
 mod reader;
 mod times;
 mod url;
+pub mod writer;
 
 pub use bucket::{Bucket, Listed};
 pub use error::ArchiveError;

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use bytesize::ByteSize;
+use tidemark_archive::Timestamp;
 use tidemark_dpr::NodeId;
 use tidemark_node::Role;
 use tidemark_node::admin::{Report, runs};
 use tidemark_proto::problems::last_witness;
-use tidemark_proto::{ChainCounts, ShardState};
+use tidemark_proto::{ArchiveStatus, ChainCounts, ShardState};
 
 use crate::target::Target;
 
@@ -40,6 +41,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn print(report: &Report, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "{}", headline(report))?;
     chains(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
+    archive(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
     zones(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
     releases(report).iter().try_for_each(|line| writeln!(out, "{line}"))?;
     for problem in report.problems.iter().chain(&report.warnings()) {
@@ -84,6 +86,13 @@ fn chains(report: &Report) -> Option<String> {
         line += &format!(", {failed} with a failed step (the workers' logs have them)");
     }
     (begun > 0).then_some(line)
+}
+
+fn archive(report: &Report) -> Option<String> {
+    let ArchiveStatus { cut, lag, .. } = report.archive()?;
+    let Some((number, time)) = *cut else { return Some("the archive has no cut yet".into()) };
+    let (lag, time) = (lag.as_secs_f64(), Timestamp(time));
+    Some(format!("the archive is {lag:.1} s behind, at cut {number} of {time}"))
 }
 
 fn releases(report: &Report) -> Vec<String> {

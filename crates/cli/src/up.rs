@@ -1,9 +1,11 @@
 //! `tidemark up`: a whole cluster on this machine.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
+use tidemark_archive::Url;
 use tidemark_node::up::{self, Protection, UpOptions};
-use tidemark_node::{DEFAULT_PORT, Knobs, TlsPaths};
+use tidemark_node::{DEFAULT_PORT, Knobs, TlsPaths, parse_span};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,6 +44,19 @@ pub struct Args {
     /// Keep the coordinator's store in this etcd, and run standby coordinators
     #[arg(long, value_name = "URLS", value_delimiter = ',')]
     etcd: Option<Vec<String>>,
+    // This lets any second be restored. It is off because it needs a store, which takes all that is
+    // logged (journal/970-writing-the-archive.md). Set it wherever the data matters.
+    /// Copy the log to this directory or s3://bucket/prefix, so that any second can be restored
+    /// [default: as it was last time, or none]
+    #[arg(long, value_name = "URL")]
+    archive: Option<Url>,
+    /// How far back the archive reaches: seconds, or a span such as 90m [default: as it was last
+    /// time, or 1day]
+    #[arg(long, value_name = "T", value_parser = parse_span)]
+    archive_keep: Option<Duration>,
+    /// Stop adding to the archive of the last run
+    #[arg(long, conflicts_with = "archive")]
+    no_archive: bool,
     #[command(flatten)]
     tuning: Knobs,
     #[command(flatten)]
@@ -87,7 +102,8 @@ struct SecurityArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { dir, port, shards, nodes, zones, workers, copies, etcd, tuning, security } = args;
+    let Args { dir, port, shards, nodes, zones, workers, copies, etcd, tuning, security, .. } =
+        args;
     let SecurityArgs { password_file, acl_file, tls_ca, tls_cert, tls_key, .. } = security;
     let tls = tls_ca.zip(tls_cert.zip(tls_key)).map(|(ca, (cert, key))| TlsPaths { ca, cert, key });
     let options = UpOptions {
@@ -102,6 +118,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         password_file: protection(password_file, security.no_password),
         acl_file: protection(acl_file, security.no_acl_file),
         tls: protection(tls, security.no_tls),
+        archive: protection(args.archive, args.no_archive),
+        archive_keep: args.archive_keep,
         tuning,
     };
     Ok(up::up(&options)?)

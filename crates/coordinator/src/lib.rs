@@ -20,6 +20,7 @@ mod fallback;
 mod founding;
 mod leader;
 mod leaderless;
+mod leadership;
 mod log_checks;
 mod lost;
 mod members;
@@ -59,6 +60,7 @@ use self::fallback::Fallback;
 pub use self::leader::ALREADY_RUNNING;
 use self::leader::{Admission, Leader, SignsOfLife};
 use self::leaderless::Leaderless;
+pub use self::leadership::Leadership;
 use self::log_checks::LogChecks;
 pub use self::log_checks::advise_doing_without;
 pub use self::record::copies_on_record;
@@ -498,7 +500,7 @@ impl Coordinator {
         }
     }
 
-    fn close(&mut self, link: Link) {
+    pub fn close(&mut self, link: Link) {
         self.held_back.remove(&link);
         self.questioned.remove(&link);
         self.links.close(link);

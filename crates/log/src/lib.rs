@@ -19,6 +19,7 @@
 //! [`Ack`]: tidemark_proto::Ack
 
 mod appender;
+mod finder;
 mod format;
 mod fs;
 mod hashed;
@@ -29,11 +30,12 @@ mod salvage;
 mod shared_log;
 mod writer;
 
+pub use finder::{BlockFinder, UNARCHIVED_DIR, open_committed, unarchived_name, unarchived_shard};
 pub use format::{Footprint, chain, end_with};
 pub use fs::{
     DiskFs, DiskImage, DiskProgress, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES,
     SharedMemory, Stamp, Stat, TailMemory, Volume, WriteFile, give_back_buffers, is_media_error,
-    remake_in_place, write_in_place,
+    remake_in_place, shard_dir, write_in_place,
 };
 pub use hashed::{Hashed, Recent, RunningHash};
 pub use replica::{LoadError, Replay, Replica, room_for};

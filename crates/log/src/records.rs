@@ -2,6 +2,7 @@
 
 use std::io;
 
+use tidemark_proto::copy::Payload;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::{FileHeader, HEADER_BYTES, Kind, Record, Salt};
@@ -112,6 +113,11 @@ impl Records {
     /// The payload of the record last given.
     pub fn payload(&self) -> &[u8] {
         &self.payload
+    }
+
+    /// The same with no copy, for `record`, which was the last given.
+    pub fn take_payload(&mut self, record: &Record) -> Payload {
+        Payload { hash: record.hash, bytes: std::mem::take(&mut self.payload).into() }
     }
 
     /// The first place met so far that holds neither an intact header or record, nor padding.

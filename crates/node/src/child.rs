@@ -25,12 +25,15 @@ use tidemark_coordinator::{CoordinatorConfig, CoordinatorStore, Site};
 use tidemark_dpr::{Incarnation, NodeId};
 use tidemark_gateway::{GatewayConfig, Home};
 use tidemark_membership::{LARGE_CLUSTER_WORKERS, Relay};
-use tidemark_proto::WorkerId;
+use tidemark_proto::{NameDigest, WorkerId};
 use tidemark_worker::{MarkFile, Tuning};
 
 use super::{Cluster, Machine, Role};
 use crate::access::{Credentials, Subscription, subscribe};
 use crate::addresses::Addresses;
+use crate::drivers::archive::archiver::{self, ArchiverOptions};
+use crate::drivers::archive::indexing::IndexingOptions;
+use crate::drivers::archive::unarchived;
 use crate::drivers::coordinator::{self, CoordinatorOptions};
 use crate::drivers::gateway::hosted::HostedOptions;
 use crate::drivers::gateway::{self, GatewayOptions};
@@ -137,6 +140,7 @@ pub fn serve() -> Result<(), Failure> {
         Role::Worker(index) => serve_shards(&cluster, orders, index, tail),
         Role::Coordinator => coordinate(&cluster, orders.node),
         Role::Gateway => serve_redis(&cluster, orders.node),
+        Role::Archiver => upload(cluster, orders.node),
         Role::Supervisor => unreachable!("a supervisor starts no other"),
     }
 }
@@ -173,6 +177,10 @@ fn serve_shards(
         let relay = Relay::new(&cluster.coordinators(), cluster.config.settings().lease);
         spawn_relay(relay, listen, machine.ip, machine.source_ip(), &cluster.security())?;
     }
+    let dir = cluster.data_dir(orders.node);
+    if index == 0 {
+        unarchived::watch(dir.clone())?;
+    }
     let gateway = HostedOptions {
         home: Home::new(worker, machine.address(orders.role)),
         listen: machine.listen(orders.role),
@@ -204,7 +212,7 @@ fn serve_shards(
         coordinators: cluster.coordinators(),
         relays: cluster.relays_for(worker),
         lease: cluster.config.settings().lease,
-        dir: cluster.data_dir(orders.node),
+        dir,
         security: cluster.security(),
         tuning,
         tail,
@@ -270,6 +278,8 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         entropy: rand::random(),
     };
     let (listen, security) = (machine.listen(Role::Coordinator), cluster.security());
+    let (keep, name) = (cluster.config.archive_keep, NameDigest::of(&cluster.config.name));
+    let archive = cluster.config.archive.clone().map(|url| IndexingOptions { url, keep, name });
     let (found, new_colleagues) = channel();
     Addresses::follow(Arc::new(cluster.clone()), &[node], move |address| _ = found.send(address))?;
     Ok(coordinator::run(
@@ -279,10 +289,24 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
             advertised_ip: machine.ip,
             source_ip: machine.source_ip(),
             security,
+            archive,
         },
         store,
         new_colleagues,
     )?)
+}
+
+fn upload(cluster: Cluster, node: NodeId) -> Result<(), Failure> {
+    let options = ArchiverOptions {
+        url: cluster.config.archive.clone().expect("only a node with an archive has this role"),
+        name: NameDigest::of(&cluster.config.name),
+        node,
+        dir: cluster.data_dir(node),
+        source_ip: cluster.machine(node)?.source_ip(),
+        security: cluster.security(),
+    };
+    let addresses = Addresses::follow(Arc::new(cluster), &[node], drop)?;
+    Ok(archiver::run(options, || addresses.cluster().coordinators())?)
 }
 
 /// The store as a coordinator on `machine` uses it.

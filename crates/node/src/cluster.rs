@@ -48,6 +48,7 @@ pub struct Machine {
     pub dir: PathBuf,
     pub data_dir: PathBuf,
     pub runs_coordinator: bool,
+    pub runs_archiver: bool,
     pub zone: Option<Zone>,
     /// Names this run of the node, whose workers share the lock on `data_dir`.
     pub(super) lock: LockId,
@@ -86,6 +87,7 @@ impl Machine {
             data_dir: node.data_dir.clone().unwrap_or(dir.join(format!("node-{}", node.id))),
             dir,
             runs_coordinator,
+            runs_archiver: config.archive.is_some(),
             zone: node.zone.clone(),
             lock: LockId::random(),
             is_copy: false,
@@ -97,7 +99,9 @@ impl Machine {
     /// What its supervisor runs.
     pub fn roles(&self) -> impl Iterator<Item = Role> + use<> {
         let coordinator = self.runs_coordinator.then_some(Role::Coordinator);
-        coordinator.into_iter().chain((0..self.workers).map(Role::Worker)).chain([Role::Gateway])
+        let others =
+            [Role::Gateway].into_iter().chain(self.runs_archiver.then_some(Role::Archiver));
+        coordinator.into_iter().chain((0..self.workers).map(Role::Worker)).chain(others)
     }
 
     pub fn address(&self, role: Role) -> SocketAddr {
@@ -106,6 +110,7 @@ impl Machine {
             Role::Coordinator => 1,
             Role::Supervisor => 2,
             Role::Worker(index) => FIRST_WORKER_PORT_OFFSET + index,
+            Role::Archiver => return SocketAddr::new(self.ip, 0),
         };
         SocketAddr::new(self.ip, self.port + offset)
     }
@@ -207,6 +212,7 @@ impl Cluster {
             machine.data_dir.clone(),
             Claimant { node, address, lock },
             machine.mount.clone(),
+            machine.runs_archiver,
         )
     }
 
@@ -287,6 +293,9 @@ impl Cluster {
     /// Everything that one process listens on.
     pub fn listeners(&self, node: NodeId, role: Role) -> Vec<SocketAddr> {
         let machine = &self.machines[&node];
+        if role == Role::Archiver {
+            return Vec::new();
+        }
         if role != Role::Gateway {
             let for_cluster_clients = Port::PLAIN.map(|port| port.at_worker(machine.listen(role)));
             return [machine.listen(role)]

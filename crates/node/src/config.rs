@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidemark_archive::Url;
 use tidemark_dpr::{Cut, NodeId};
 use tidemark_gateway::{Ports, WORKER_PORT_SHIFT};
 use tidemark_membership::LARGE_CLUSTER_WORKERS;
@@ -21,6 +22,7 @@ pub const RELAY_PORT_OFFSET: u16 = 3;
 /// A node's ports lie from its own to 999 above, and workers start at this one.
 pub const FIRST_WORKER_PORT_OFFSET: u16 = 10;
 const MAX_NODE_WORKERS: u16 = WORKER_PORT_SHIFT;
+const DEFAULT_ARCHIVE_KEEP: Duration = Duration::from_secs(24 * 3600);
 const MAX_ZONE_BYTES: usize = 64;
 
 /// Relative paths start from the file's own directory.
@@ -74,6 +76,13 @@ pub struct Config {
     // tests.
     /// By default the same files as `tls`.
     pub etcd_tls: Option<EtcdTlsPaths>,
+    // With an archive, any second can be restored, and the data outlives the cluster. It is off because
+    // you must supply a store, which takes all that is logged (journal/970-writing-the-archive.md).
+    // Set it wherever the data matters.
+    /// A directory that all nodes share, or `s3://bucket/prefix`.
+    pub archive: Option<Url>,
+    #[serde(with = "humantime_serde", skip_serializing_if = "is_default_keep")]
+    pub archive_keep: Duration,
     pub tuning: Knobs,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeConfig>,
@@ -318,6 +327,8 @@ impl Default for Config {
             acl_file: None,
             tls: None,
             etcd_tls: None,
+            archive: None,
+            archive_keep: DEFAULT_ARCHIVE_KEEP,
             tuning: Knobs::default(),
             nodes: Vec::new(),
         }
@@ -329,7 +340,12 @@ fn exact_bytes<S: Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<
     size.map(|size| size.0).serialize(serializer)
 }
 
-fn parse_span(text: &str) -> Result<Duration, humantime::DurationError> {
+fn is_default_keep(keep: &Duration) -> bool {
+    *keep == DEFAULT_ARCHIVE_KEEP
+}
+
+/// Seconds, or a span such as `90m`.
+pub fn parse_span(text: &str) -> Result<Duration, humantime::DurationError> {
     text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
 }
 
@@ -382,7 +398,12 @@ impl Config {
             .etcd_tls
             .iter_mut()
             .flat_map(|EtcdTlsPaths { ca, cert, key }| std::iter::once(ca).chain(cert).chain(key));
+        let archive = self.archive.iter_mut().filter_map(|url| match url {
+            Url::Directory(path) => Some(path),
+            Url::S3 { .. } => None,
+        });
         std::iter::once(&mut self.dir)
+            .chain(archive)
             .chain(&mut self.peer_secret_file)
             .chain(&mut self.password_file)
             .chain(&mut self.acl_file)
@@ -449,6 +470,7 @@ impl Config {
             self.etcd_tls.iter().all(|tls| tls.cert.is_some() == tls.key.is_some()),
             "give `etcd_tls` both `cert` and `key`, or neither",
         )?;
+        require(self.archive_keep.as_secs() > 0, "archive-keep must be at least a second")?;
         self.tuning.validate()?;
         self.validate_nodes()
     }

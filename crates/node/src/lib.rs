@@ -42,7 +42,8 @@ pub(crate) use child::open_store;
 pub use child::{serve, spawn_coordinator};
 pub use cluster::{Cluster, Machine, read_password};
 pub use config::{
-    Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, OnCrash, TlsPaths, require_local_path,
+    Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, OnCrash, TlsPaths, parse_span,
+    require_local_path,
 };
 pub use processes::{Process, ProcessList, State};
 use rustix::process::{Resource, getrlimit};
@@ -108,6 +109,8 @@ pub enum Role {
     Coordinator,
     Worker(u16),
     Gateway,
+    /// Only with an archive.
+    Archiver,
 }
 
 impl Role {
@@ -117,6 +120,7 @@ impl Role {
             Role::Coordinator => "coordinator",
             Role::Worker(_) => "worker",
             Role::Gateway => "gateway",
+            Role::Archiver => "archiver",
         }
     }
 }

@@ -81,7 +81,7 @@ struct Running {
     child: Child,
     since: Instant,
     last_words: JoinHandle<String>,
-    /// Gateways have none.
+    /// Gateways and archivers have none.
     watchdog: Option<Watchdog>,
     was_killed_as_hung: bool,
 }
@@ -192,7 +192,7 @@ fn pin_event_loops(list: ProcessList) -> std::io::Result<Pinner> {
         _ if process.state != State::Running => None,
         Role::Worker(_) => Some((process.pid, Loops::MainThread)),
         Role::Gateway => Some((process.pid, Loops::Named(&["gateway-", "io-"]))),
-        Role::Coordinator => Some((process.pid, Loops::Named(&[]))),
+        Role::Coordinator | Role::Archiver => Some((process.pid, Loops::Named(&[]))),
         _ => None,
     };
     Pinner::start(move || list.published().iter().filter_map(loops_of).collect())
@@ -471,13 +471,13 @@ impl Post {
                 self.suspects = Some(suspects::create_file()?);
             }
             let last_words = log_forwarder.follow(self.process.name(), output)?;
-            let is_watched = orders.role != Role::Gateway;
+            let is_watched = !matches!(orders.role, Role::Gateway | Role::Archiver);
             let (watchdog, stdout) = is_watched.then(Watchdog::new).transpose()?.unzip();
             let child = child::spawn(
                 cluster,
                 &orders,
                 [self.tail.as_ref(), self.suspects.as_ref()],
-                Some(access.subscribe(orders.role != Role::Coordinator)?),
+                Some(access.subscribe(!matches!(orders.role, Role::Coordinator | Role::Archiver))?),
                 stdout.unwrap_or(Stdio::null()),
                 stderr,
             )?;

@@ -13,7 +13,9 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use tidemark_archive::Url;
 use tidemark_dpr::NodeId;
 use tidemark_proto::{Zone, even_share};
 use tidemark_worker::RECORD_PREFIX;
@@ -51,6 +53,8 @@ pub struct UpOptions {
     pub password_file: Protection<PathBuf>,
     pub acl_file: Protection<PathBuf>,
     pub tls: Protection<TlsPaths>,
+    pub archive: Protection<Url>,
+    pub archive_keep: Option<Duration>,
     pub tuning: Knobs,
 }
 
@@ -235,6 +239,12 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
         |tls| vec![&tls.ca, &tls.cert, &tls.key],
         ["--tls-ca", "--no-tls"],
     )?;
+    let archive = options.archive.resolve(
+        old.as_ref().and_then(|old| old.archive.as_ref()),
+        |_| Vec::new(),
+        ["--archive", "--no-archive"],
+    )?;
+    let archive_keep = options.archive_keep.or(old.as_ref().map(|old| old.archive_keep));
     let (name, old_etcd) = old.map(|old| (old.name, old.etcd)).unzip();
     let mut config = Config {
         name: name.unwrap_or_else(|| format!("up-{:016x}", rand::random::<u64>())),
@@ -245,6 +255,8 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
         password_file,
         acl_file,
         tls,
+        archive,
+        archive_keep: archive_keep.unwrap_or(Config::default().archive_keep),
         tuning: options.tuning.clone(),
         nodes: (0..nodes).map(node).collect(),
         ..Config::default()

@@ -85,7 +85,9 @@ pub use questions::{Deletions, LogCheck, LogFault, Survey};
 pub use readings::{Latencies, Lost, LostCounts, Readings};
 pub use risk::{Dispute, Risk};
 pub use stamp::{DiskState, Stamp};
-pub use status::{CloseCall, ClusterStatus, NodeSet, RollbackStatus, ShardStatus, WorkerStatus};
+pub use status::{
+    ArchiveStatus, CloseCall, ClusterStatus, NodeSet, RollbackStatus, ShardStatus, WorkerStatus,
+};
 pub use ticket::seeds_ticket;
 pub use token::{BadToken, Basis, Token, TokenKey};
 pub use tunnels::Tunnels;

@@ -28,6 +28,7 @@ macro_rules! kinds {
     )*};
 }
 
+// The archive's messages have 30 and 31.
 kinds! {
     ClientToWorker = 1,
     TrustedToWorker = 2,

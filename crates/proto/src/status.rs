@@ -42,6 +42,18 @@ pub struct ClusterStatus {
     pub nodes_ready: NodeSet,
     /// A shard that is out of service counts as it last did. `None` if some shard's are unknown.
     pub keys: Option<u64>,
+    /// `None` if the leader's config has no archive.
+    pub archive: Option<ArchiveStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    /// The number and time of its newest cut.
+    pub cut: Option<(u64, WallTime)>,
+    /// The age of that, or else of this leadership.
+    pub lag: Duration,
+    /// Why it is further behind than usual, or soon will be.
+    pub problem: Option<String>,
 }
 
 /// Kept as runs of ids, so nearly all of a large cluster's nodes take a few bytes.

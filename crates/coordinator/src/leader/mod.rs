@@ -54,8 +54,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
-    CloseCall, ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions, Detour,
-    DiskState, DisputeNote, Join, KeptOffer, LastReports, Lateness, Link, Links, NewStream,
+    ArchiveStatus, CloseCall, ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions,
+    Detour, DiskState, DisputeNote, Join, KeptOffer, LastReports, Lateness, Link, Links, NewStream,
     OperatorToCoordinator, ProgressReport, Revision, Risk, SavedReports, Show, Term, Verdict,
     WorkerId,
 };
@@ -83,7 +83,7 @@ use crate::members::nodes_at_work;
 use crate::record::Record;
 use crate::timing::QUIET_STORE;
 use crate::witnesses::Witnesses;
-use crate::{CoordinatorConfig, Swap};
+use crate::{CoordinatorConfig, Leadership, Swap};
 
 const ABDICATE_AFTER: Duration = Duration::from_secs(1);
 
@@ -155,6 +155,16 @@ impl Leader {
         {
             self.release_witnessed(now, links);
         }
+    }
+
+    pub fn leadership(&self, now: Time) -> Leadership<'_> {
+        let Context { announced, view: decided, finder, .. } = &self.cx;
+        let (term, is_confirmed) = (self.publisher.term, self.is_confirmed(now));
+        Leadership { term, is_confirmed, announced, decided, positions: finder.positions() }
+    }
+
+    pub fn note_archive(&mut self, status: ArchiveStatus) {
+        self.notes.archive = Some(status);
     }
 
     pub fn note_whether_left(&mut self, has_left: bool) {

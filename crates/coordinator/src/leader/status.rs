@@ -6,8 +6,8 @@ use std::sync::Arc;
 use tidemark_dpr::{NodeId, Recovery, ShardId, Time, WorldLine};
 use tidemark_proto::problems::no_taker;
 use tidemark_proto::{
-    ClusterStatus, CoordinatorToOperator, CopyState, CopyStatus, Link, Links, NodeSet, Phase,
-    Readings, RollbackStatus, ShardState, ShardStatus, Stage, WorkerStatus,
+    ArchiveStatus, ClusterStatus, CoordinatorToOperator, CopyState, CopyStatus, Link, Links,
+    NodeSet, Phase, Readings, RollbackStatus, ShardState, ShardStatus, Stage, WorkerStatus,
 };
 
 use super::census::CensusTaker;
@@ -36,6 +36,7 @@ pub(super) struct Notes {
     pub gateways: Gateways,
     pub census: CensusTaker,
     pub close_calls: CloseCalls,
+    pub archive: Option<ArchiveStatus>,
     /// What is wrong with the store, if it leads without that, and whether commits do without it too.
     pub store_problem: Option<(String, bool)>,
 }
@@ -152,6 +153,7 @@ impl Reporter<'_> {
             nodes_up: NodeSet::new(&up),
             nodes_ready: NodeSet::new(&ready),
             keys: self.notes.census.total_keys(self.cx),
+            archive: self.notes.archive.clone(),
         }
     }
 

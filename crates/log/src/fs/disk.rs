@@ -163,17 +163,11 @@ impl Fs for DiskFs {
         let file = File::open(self.dir.join(name))?;
         tolerate(file.sync_data(), &[ErrorKind::ReadOnlyFilesystem])?;
         cache::evict(&file)?;
-        let size = file.metadata()?.len();
-        let buffer = Mapping::for_reading(size)?;
-        let file = DirectFile::new(file, size);
-        Ok(Box::new(DirectReader {
-            file,
-            buffer,
-            buffered: 0..0,
-            in_a_row: 0,
-            ahead: None,
-            failed: 0..0,
-        }))
+        Ok(Box::new(DirectReader::new(file)?))
+    }
+
+    fn peek(&mut self, name: &str) -> io::Result<Box<dyn ReadFile>> {
+        Ok(Box::new(DirectReader::new(File::open(self.dir.join(name))?)?))
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
@@ -316,6 +310,12 @@ struct DirectReader {
 }
 
 impl DirectReader {
+    fn new(file: File) -> io::Result<DirectReader> {
+        let size = file.metadata()?.len();
+        let (file, buffer) = (DirectFile::new(file, size), Mapping::for_reading(size)?);
+        Ok(DirectReader { file, buffer, buffered: 0..0, in_a_row: 0, ahead: None, failed: 0..0 })
+    }
+
     fn read_ahead(&self) -> io::Result<ReadAhead> {
         let buffers = (0..READ_AHEAD_BUFFERS).map(|_| Mapping::for_reading(self.file.size));
         ReadAhead::start(&self.file.file, self.buffered.end, buffers.collect::<Result<_, _>>()?)

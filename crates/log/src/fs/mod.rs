@@ -27,6 +27,10 @@ pub const SECTOR_BYTES: usize = 4096;
 
 const SHARD_DIR_PREFIX: &str = "shard-";
 
+pub fn shard_dir(shard: ShardId) -> String {
+    format!("{SHARD_DIR_PREFIX}{shard}")
+}
+
 /// What can be known of a file without reading it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stat {
@@ -47,7 +51,7 @@ pub trait Volume: Send + Sync {
     fn dir(&self, name: &str) -> Box<dyn Fs>;
 
     fn shard(&self, shard: ShardId) -> Box<dyn Fs> {
-        self.dir(&format!("{SHARD_DIR_PREFIX}{shard}"))
+        self.dir(&shard_dir(shard))
     }
 
     /// Says which cluster the node has joined, so that another's disk is refused. Does no I/O.
@@ -95,6 +99,16 @@ pub trait Fs: Send {
     ///
     /// A read-only file system syncs nothing. That shows in [`sync_dir`](Self::sync_dir), and not here.
     fn open(&mut self, name: &str) -> io::Result<Box<dyn ReadFile>>;
+
+    /// Opens a file without syncing it, for a reader that knows the hash of what it wants.
+    fn peek(&mut self, name: &str) -> io::Result<Box<dyn ReadFile>> {
+        self.open(name)
+    }
+
+    /// Whether a segment that is removed is kept for the archive.
+    fn keeps_unarchived(&self) -> bool {
+        false
+    }
 
     /// Succeeds if the file is already gone.
     fn remove(&mut self, name: &str) -> io::Result<()>;

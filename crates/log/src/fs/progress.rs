@@ -137,6 +137,10 @@ impl Fs for Watched<Box<dyn Fs>> {
         Ok(Box::new(self.progress.around(file)))
     }
 
+    fn keeps_unarchived(&self) -> bool {
+        self.inner.keeps_unarchived()
+    }
+
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.progress.small_call(|| self.inner.remove(name))
     }

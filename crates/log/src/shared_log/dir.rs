@@ -14,7 +14,7 @@ use crate::fs::{Fs, Stamp, Stat, Volume, is_media_error, is_read_only};
 use crate::records::Records;
 
 /// The name is part of the format on disk, as is the markers' extension.
-const DIR: &str = "spool";
+pub(crate) const SHARED_LOG_DIR: &str = "spool";
 
 /// One worker's handle to its node's shared logs. Clones share what has been read.
 #[derive(Clone)]
@@ -43,7 +43,7 @@ impl SharedLogDir {
     }
 
     pub(super) fn fs(&self) -> Box<dyn Fs> {
-        self.volume.dir(DIR)
+        self.volume.dir(SHARED_LOG_DIR)
     }
 
     /// A shard's intact and durable blocks in a shared log, from the file numbered `first` on. If

@@ -18,8 +18,8 @@ use std::io;
 
 use tidemark_dpr::probe::{planted, reached};
 
-pub(crate) use self::dir::StagedBlock;
 use self::dir::Written;
+pub(crate) use self::dir::{SHARED_LOG_DIR, StagedBlock};
 pub use self::dir::{SharedLogDir, Tidying};
 pub use self::names::SharedLogId;
 use crate::appender::Appender;

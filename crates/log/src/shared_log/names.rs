@@ -35,14 +35,14 @@ impl SharedLogId {
         format!("{self}.{}", self.salted(number).1)
     }
 
-    pub(super) fn parse_file(text: &str) -> Option<(Self, u64)> {
+    pub(crate) fn parse_file(text: &str) -> Option<(Self, u64)> {
         let (id, name) = text.split_once('.')?;
         let name = FileName::parse(name).filter(|name| name.kind == FileKind::Segment)?;
         Some((Self::parse(id)?, name.number))
     }
 
     /// What a file's records are salted with. They are valid in no other shared log, and in no segment.
-    pub(super) fn salted(self, number: u64) -> (Identity, FileName) {
+    pub(crate) fn salted(self, number: u64) -> (Identity, FileName) {
         let cluster = ClusterId(self.cluster.0 ^ u128::from(self.incarnation.0));
         (
             Identity { cluster, shard: ShardId(u16::MAX) },

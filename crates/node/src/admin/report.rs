@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde_json::{Value, json};
+use tidemark_archive::Timestamp;
 use tidemark_dpr::{NodeId, ShardId};
 use tidemark_proto::{
-    ChainCounts, CloseCall, ClusterStatus, Mirroring, ShardStatus, WorkerId, WorkerMemory, Zone,
+    ArchiveStatus, ChainCounts, CloseCall, ClusterStatus, Mirroring, ShardStatus, WorkerId,
+    WorkerMemory, Zone,
 };
 use tidemark_runtime::Clock;
 
@@ -147,7 +149,13 @@ impl Report {
                 "node {node} is slow or keeps pausing, and takes no shards until it has been well for {seconds} s"
             )
         };
-        self.slow().into_iter().map(line).collect()
+        let archive = self.archive().and_then(|it| it.problem.as_ref());
+        let archive = archive.map(|problem| format!("the archive falls behind: {problem}"));
+        self.slow().into_iter().map(line).chain(archive).collect()
+    }
+
+    pub fn archive(&self) -> Option<&ArchiveStatus> {
+        self.status.as_ref()?.archive.as_ref()
     }
 
     /// The nodes that run each release. Their supervisors say so, even if the cluster refuses them.
@@ -218,6 +226,7 @@ impl Report {
             "last_rollback_sessions": status.map_or(0, ClusterStatus::last_rollback_sessions),
             "lease_ms": status.map(|status| status.settings.lease.as_millis() as u64),
             "close_calls": status.iter().flat_map(|it| it.close_calls()).map(close_call_json).collect::<Value>(),
+            "archive": self.archive().map(archive_json),
             "problems": self.problems,
             "processes": self.processes.iter().filter(|p| p.node.is_some()).map(process).collect::<Value>(),
             // `up` itself belongs to no node, and nothing restarts it.
@@ -225,6 +234,11 @@ impl Report {
             "shards": self.shards().iter().map(shard_json).collect::<Value>(),
         })
     }
+}
+
+fn archive_json(ArchiveStatus { cut, lag, problem }: &ArchiveStatus) -> Value {
+    let (cut, time) = cut.map(|(number, time)| (number, Timestamp(time).to_string())).unzip();
+    json!({ "cut": cut, "time": time, "lag_ms": lag.as_millis() as u64, "problem": problem })
 }
 
 fn close_call_json((node, call): (NodeId, CloseCall)) -> Value {
@@ -267,6 +281,8 @@ pub fn is_ready(node: NodeId, processes: &[Process], status: &ClusterStatus) -> 
 fn process_problem(process: &Process, status: Option<&ClusterStatus>) -> Option<String> {
     let name = process.name();
     match (process.state, &process.last_exit) {
+        // The archive is no part of health. Its own status says if it falls behind.
+        _ if process.role == Role::Archiver => {}
         (State::Gone, Some(why)) => {
             return Some(format!("{name} is not running; last time: {why}"));
         }

@@ -26,7 +26,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use tidemark_dpr::{ClusterId, NodeId, ShardId};
-use tidemark_log::{DiskFs, DiskVolume, Fs, ReadFile, Stat, Volume, WriteFile};
+use tidemark_log::{
+    DiskFs, DiskVolume, Fs, ReadFile, Stat, UNARCHIVED_DIR, Volume, WriteFile, shard_dir,
+    unarchived_name,
+};
 use tidemark_proto::DiskOrigin;
 
 use self::label::Label;
@@ -79,6 +82,7 @@ struct Shared {
     /// The label may be due to be written, though nothing on the disk has changed.
     is_label_due: AtomicBool,
     mount: Mount,
+    keeps_unarchived: bool,
     accepted: Mutex<Option<Arc<Root>>>,
 }
 
@@ -124,7 +128,7 @@ fn path_of(dir: &File) -> PathBuf {
 
 impl DataDir {
     /// Does no I/O.
-    pub fn new(path: PathBuf, claimant: Claimant, mount: Mount) -> DataDir {
+    pub fn new(path: PathBuf, claimant: Claimant, mount: Mount, keeps_unarchived: bool) -> DataDir {
         DataDir(Arc::new(Shared {
             path,
             claimant,
@@ -132,8 +136,14 @@ impl DataDir {
             is_confirmed: false.into(),
             is_label_due: false.into(),
             mount,
+            keeps_unarchived,
             accepted: Mutex::default(),
         }))
+    }
+
+    /// Whether a segment that a copy removes is moved aside, for the archiver to delete.
+    pub fn keeps_unarchived(&self) -> bool {
+        self.0.keeps_unarchived
     }
 
     /// The directory that the path leads to now, if it is this node's. `None` if there is none.
@@ -258,7 +268,11 @@ fn make_private(dir: &File) -> io::Result<()> {
 
 impl Volume for DataDir {
     fn dir(&self, name: &str) -> Box<dyn Fs> {
-        Box::new(CheckedFs { data_dir: self.clone(), name: name.to_owned(), last: None })
+        Box::new(CheckedFs::new(self, name.to_owned(), None))
+    }
+
+    fn shard(&self, shard: ShardId) -> Box<dyn Fs> {
+        Box::new(CheckedFs::new(self, shard_dir(shard), self.keeps_unarchived().then_some(shard)))
     }
 
     fn identity(&self) -> io::Result<u64> {
@@ -300,11 +314,27 @@ impl Volume for DataDir {
 struct CheckedFs {
     data_dir: DataDir,
     name: String,
+    /// The shard whose directory it is, if its segments are kept for the archive.
+    archived: Option<ShardId>,
     /// With the state of the root that it was last used under.
     last: Option<(State, DiskFs)>,
 }
 
 impl CheckedFs {
+    fn new(data_dir: &DataDir, name: String, archived: Option<ShardId>) -> CheckedFs {
+        CheckedFs { data_dir: data_dir.clone(), name, archived, last: None }
+    }
+
+    /// Gives `None` if the file is not to be kept, or cannot be.
+    fn keep_unarchived(&self, name: &str) -> Option<()> {
+        let (shard, root) = (self.archived?, self.data_dir.root().ok()??);
+        let (file, dir) =
+            (root.path().join(&self.name).join(name), root.path().join(UNARCHIVED_DIR));
+        let kept = dir.join(unarchived_name(shard, name, file.metadata().ok()?.ino())?);
+        DirBuilder::new().recursive(true).mode(0o700).create(&dir).ok()?;
+        fs::rename(file, kept).ok()
+    }
+
     fn under<T>(&mut self, root: &Root, operation: impl FnOnce(&mut DiskFs) -> T) -> T {
         let dir = root.path().join(&self.name);
         let same = self.last.take().filter(|(state, _)| *state == root.state);
@@ -340,7 +370,18 @@ impl Fs for CheckedFs {
         self.run(|fs| fs.open(name))?.ok_or(ErrorKind::NotFound.into())
     }
 
+    fn peek(&mut self, name: &str) -> io::Result<Box<dyn ReadFile>> {
+        self.run(|fs| fs.peek(name))?.ok_or(ErrorKind::NotFound.into())
+    }
+
+    fn keeps_unarchived(&self) -> bool {
+        self.archived.is_some()
+    }
+
     fn remove(&mut self, name: &str) -> io::Result<()> {
+        if self.keep_unarchived(name).is_some() {
+            return Ok(());
+        }
         self.run(|fs| fs.remove(name)).map(drop)
     }
 

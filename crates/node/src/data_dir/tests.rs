@@ -4,7 +4,12 @@ const CLUSTER: ClusterId = ClusterId(7);
 
 fn data_dir(path: &Path, node: u16, port: u16) -> DataDir {
     let (node, address) = (NodeId(node), ([127, 0, 0, 1], port).into());
-    DataDir::new(path.into(), Claimant { node, address, lock: LockId::random() }, Mount::default())
+    DataDir::new(
+        path.into(),
+        Claimant { node, address, lock: LockId::random() },
+        Mount::default(),
+        false,
+    )
 }
 
 /// A node that has joined the cluster and written one file.
@@ -19,7 +24,7 @@ fn used(path: &Path, node: u16) -> DataDir {
 fn the_workers_of_one_run_share_a_directory_and_keep_out_every_other_run_until_the_last_is_gone() {
     let scratch = tempfile::tempdir().unwrap();
     let first = used(scratch.path(), 0);
-    let second = DataDir::new(scratch.path().into(), first.0.claimant, Mount::default());
+    let second = DataDir::new(scratch.path().into(), first.0.claimant, Mount::default(), false);
     second.root().unwrap();
     drop(first);
     let next_run = data_dir(scratch.path(), 0, 1);

@@ -10,6 +10,7 @@ use tidemark_proto::Trust;
 use tidemark_runtime::signals::StopSignal;
 use tidemark_runtime::{Clock, Hub, Security};
 
+use super::archive::indexing::{Indexing, IndexingOptions};
 use crate::watchdog::{Condition, WatchdogFeeder};
 
 /// A whole view for each of a thousand workers is hundreds of megabytes, and is rarely sent.
@@ -23,6 +24,7 @@ pub struct CoordinatorOptions {
     pub advertised_ip: IpAddr,
     pub source_ip: Option<IpAddr>,
     pub security: Security,
+    pub archive: Option<IndexingOptions>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -37,14 +39,17 @@ pub enum CoordinatorError {
 
 /// Runs until SIGTERM or SIGINT, and then until what has been answered is committed.
 pub fn run(
-    CoordinatorOptions { config, listen, advertised_ip, source_ip, security }: CoordinatorOptions,
+    options: CoordinatorOptions,
     mut store: Box<dyn CoordinatorStore>,
     new_colleagues: Receiver<SocketAddr>,
 ) -> Result<(), CoordinatorError> {
+    let CoordinatorOptions { config, listen, advertised_ip, source_ip, security, archive } =
+        options;
     let mut hub = Hub::new(source_ip, &security, Trust::Peer)?;
     hub.listen(listen).map_err(|error| CoordinatorError::Listen(listen, error))?;
     hub.advertise(advertised_ip);
     let stop = StopSignal::watch(hub.waker())?;
+    let mut archive = archive.map(|it| Indexing::start(it, hub.waker())).transpose()?;
     tidemark_runtime::cores::mark_as_brief();
     let ((ask, requests), (answer, replies), waker) = (channel(), channel(), hub.waker());
     thread::Builder::new().name("store".to_owned()).spawn(move || {
@@ -62,7 +67,11 @@ pub fn run(
     while !coordinator.has_stopped(clock.now()) {
         let now = clock.now();
         watchdog.tick(now.time, || Condition::Ordinary);
-        events.drain(..).for_each(|event| coordinator.handle_event(now, event));
+        for event in events.drain(..) {
+            if !archive.as_mut().is_some_and(|it| it.handle_event(now, &event, &mut coordinator)) {
+                coordinator.handle_event(now, event);
+            }
+        }
         replies.try_iter().for_each(|reply| coordinator.handle_store(clock.now(), reply));
         new_colleagues.try_iter().for_each(|address| coordinator.add_colleague(address));
         if stop.take() {
@@ -75,13 +84,16 @@ pub fn run(
         if let Some(request) = coordinator.poll_store() {
             ask.send(request).map_err(|_| io::Error::other("the store's thread has died"))?;
         }
+        archive.iter_mut().for_each(|it| it.tick(now, &mut coordinator));
         hub.flush(coordinator.links());
         if now.time >= shrink_at {
             coordinator.links().shrink_to(KEPT_BYTES_PER_LINK);
             shrink_at = now.time + SHRINK_EVERY;
         }
-        let timeout = coordinator.next_deadline().map(|deadline| deadline - now.time);
+        let deadlines = archive.iter().filter_map(Indexing::next_deadline);
+        let timeout =
+            deadlines.chain(coordinator.next_deadline()).min().map(|deadline| deadline - now.time);
         hub.poll(coordinator.links(), timeout, &mut events)?;
     }
-    Ok(())
+    Ok(archive.map_or(Ok(()), |it| it.finish(&clock, &mut coordinator, &mut hub, events))?)
 }

@@ -62,6 +62,10 @@ fn cluster(registry: &mut Registry, status: &ClusterStatus, is_healthy: bool) {
     registry.register("last_rollback_sessions", "Those of them that the last rollback took", last);
     let unmirrored = ConstGauge::new(status.unmirrored_workers().len() as i64);
     registry.register("workers_without_mirror", "Workers that want one and lack it", unmirrored);
+    if let Some(archive) = &status.archive {
+        let lag = ConstGauge::new(archive.lag.as_secs_f64());
+        registry.register("archive_lag_seconds", "The age of the archive's newest cut", lag);
+    }
     let down = status.workers.iter().filter(|worker| !worker.is_up);
     let down = down.filter(|down| !status.draining.contains(&down.worker.node)).count();
     registry.register(

@@ -48,6 +48,7 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
         settings: Settings { shards, copies, max_loss: second, session_ttl: second, lease: second },
         leader: NodeId(0),
         draining: Vec::new(),
+        archive: None,
         last_witnesses: Vec::new(),
         uninformed: Vec::new(),
         workers: workers

@@ -1,0 +1,39 @@
+//! What a coordinator shows the archive's indexer, which runs beside it and decides nothing for it.
+
+use std::net::SocketAddr;
+
+use tidemark_dpr::{Position, Time};
+use tidemark_proto::{ArchiveStatus, Revision, View};
+
+use crate::{Coordinator, Role};
+
+pub struct Leadership<'a> {
+    /// The revision at which it began.
+    pub term: Revision,
+    /// False while the witnesses are late in confirming that it still leads.
+    pub is_confirmed: bool,
+    pub announced: &'a View,
+    /// With the decisions that are not durable yet.
+    pub decided: &'a View,
+    /// Where each shard's log ends at the decided cut.
+    pub positions: &'a [Position],
+}
+
+impl Coordinator {
+    pub fn leadership(&self, now: Time) -> Option<Leadership<'_>> {
+        let Role::Leader(leader) = &self.role else { return None };
+        Some(leader.leadership(now))
+    }
+
+    /// The other coordinators that have introduced themselves lately.
+    pub fn colleagues(&self) -> Vec<SocketAddr> {
+        self.colleagues.introduced()
+    }
+
+    /// For the leader's status.
+    pub fn note_archive(&mut self, status: ArchiveStatus) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.note_archive(status);
+        }
+    }
+}

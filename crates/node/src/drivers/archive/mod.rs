@@ -1,0 +1,15 @@
+//! The drivers of the [archive's writer](tidemark_archive::writer).
+//!
+//! A coordinator's event loop runs the [`indexing`] while it leads. Each node has one more process, its
+//! [`archiver`], which uploads. Its first worker sees to it that [`unarchived`] segments fill no disk.
+
+pub mod archiver;
+pub mod indexing;
+pub mod unarchived;
+
+use std::time::Duration;
+
+/// How often an archiver polls each coordinator.
+const POLL_EVERY: Duration = Duration::from_millis(500);
+/// Either end closes a link on which it has heard nothing for this long.
+const SILENCE: Duration = Duration::from_secs(5);
