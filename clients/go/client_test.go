@@ -110,6 +110,53 @@ func TestOnlyAnIdempotentCommandIsSentAgain(t *testing.T) {
 	expect(t, HasCode(err, "WRONGTYPE"), true)
 }
 
+func pay(from string, amount int) []Command {
+	return []Command{{"DEBIT", from, amount}, {"INCRBY", "bob", amount}}
+}
+
+func TestAChainRunsOnceOnEveryPortHoweverOftenItIsCut(t *testing.T) {
+	c, cuts := startCluster(t), &cutter{marker: "ONCE"}
+	durable := connect(t, c.URLs(cluster.Durable), Options{})
+	must(durable.Do(background, "MSET", "ann", 100, "word", "x"))
+	for count, port := range []int{cluster.Session, cluster.Fast, cluster.Durable} {
+		client, order := connect(t, c.URLs(port), Options{Dial: cuts.dial}), fmt.Sprint("order:", port)
+		session, paid := must(client.Session(background)), int64(30*(count+1))
+		for _, once := range []func(context.Context, string, time.Duration, ...Command) ([]any, error){client.ChainOnce, session.ChainOnce} {
+			cuts.left.Store(2)
+			expect(t, must(once(background, order, time.Hour, pay("ann", 30)...)), []any{100 - paid, paid})
+			for _, it := range []struct {
+				key, code string
+				steps     []Command
+			}{
+				{order, "CONFLICT", pay("ann", 1)},
+				{"word", "CONFLICT", pay("ann", 1)},
+				{"dear", "INSUFFICIENT", pay("ann", 101)},
+				{"wrong", "WRONGTYPE", []Command{{"DEBIT", "ann", 1}, {"LPUSH", "word", 1}}},
+			} {
+				cuts.left.Store(1)
+				_, err := once(background, it.key, time.Hour, it.steps...)
+				expect(t, errorOf[*CommandError](t, err).Code, it.code)
+			}
+			for _, steps := range [][]Command{nil, {{"GET", "ann"}}, {{"NOSUCH"}}, {{"DEL", "bad"}}, {{"LPOP", "ann"}}, {{"INCRBY", "ann", 0.5}}} {
+				cuts.left.Store(1)
+				if _, err := once(background, "bad", time.Hour, steps...); err == nil || errors.As(err, new(*InDoubtError)) {
+					t.Errorf("%v gives %v", steps, err)
+				}
+			}
+		}
+	}
+	expect(t, must(durable.Do(background, "MGET", "ann", "bob", "bad")), []any{"10", "90", nil})
+}
+
+func TestAChainIsNotSentAgainWhenItsKeyMayHaveExpired(t *testing.T) {
+	urls, cuts := startCluster(t).URLs(cluster.Durable), &cutter{marker: "ONCE"}
+	client := connect(t, urls, Options{Dial: cuts.dial})
+	cuts.left.Store(1 << 30)
+	_, err := client.ChainOnce(background, "order", 2*time.Second, Command{"INCR", "n"})
+	errorOf[*InDoubtError](t, err)
+	expect(t, must(client.Do(background, "GET", "n")), "1")
+}
+
 func TestNoCallChangesASharedConnection(t *testing.T) {
 	c := startCluster(t)
 	client := connect(t, c.URLs(cluster.Fast), Options{})

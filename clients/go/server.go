@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -57,6 +58,8 @@ type server struct {
 	spares [laneCount][]*pipeline
 	// For the client's own questions.
 	aside *pipeline
+	// When it last answered a PING, which many blocked connections can share.
+	pongAt atomic.Pointer[time.Time]
 }
 
 // send sends a request once.
@@ -129,10 +132,22 @@ func (s *server) askAside(command ...string) result {
 	return aside.send(ctx, request{command: command})
 }
 
+func (s *server) isSilent() bool {
+	now := time.Now()
+	if last := s.pongAt.Load(); last != nil && now.Sub(*last) < suspectAfter {
+		return false
+	}
+	if s.askAside("PING").isSilence() {
+		return true
+	}
+	s.pongAt.Store(&now)
+	return false
+}
+
 func (s *server) open(l lane) *pipeline {
 	var isSilent func() bool
 	if l&hasFallback != 0 {
-		isSilent = func() bool { return s.askAside("PING").isSilence() }
+		isSilent = s.isSilent
 	}
 	connect := func(ctx context.Context) (net.Conn, error) { return s.connect(ctx, l) }
 	return openPipeline(s.client.life, connect, s.client.options.Timeout, isSilent)

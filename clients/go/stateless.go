@@ -102,10 +102,10 @@ func (c *Client) sendTokenless(ctx context.Context, command words, l lane, patie
 		}
 	}
 	switch {
-	case mayHaveRun:
-		return nil, &InDoubtError{command.clone(), false, tries.cause}
 	case tries.areUnanimous():
 		return nil, &RefusedError{tries.cause.Error()}
+	case mayHaveRun:
+		return nil, &InDoubtError{command.clone(), false, tries.cause}
 	}
 	return nil, unavailable(tries.cause)
 }
