@@ -63,8 +63,15 @@ fn hash_row(index: usize, row: &[u8]) -> u64 {
     xxh3_64_with_seed(row, index as u64)
 }
 
+/// It takes whole words itself, since a profile-guided build has left the plain loop at a byte a time (journal 920).
 fn xor_into(bytes: &mut [u8], other: &[u8]) {
-    zip(bytes, other).for_each(|(byte, other)| *byte ^= other);
+    let length = bytes.len().min(other.len());
+    let (words, rest) = bytes[..length].as_chunks_mut::<16>();
+    let (other_words, other_rest) = other[..length].as_chunks::<16>();
+    for (word, other) in zip(words, other_words) {
+        *word = (u128::from_ne_bytes(*word) ^ u128::from_ne_bytes(*other)).to_ne_bytes();
+    }
+    zip(rest, other_rest).for_each(|(byte, other)| *byte ^= other);
 }
 
 /// Makes `stripe` agree with the parity that it was written with, and returns the part that changed.
