@@ -356,3 +356,26 @@ fn a_receipt_that_is_dated_after_the_clusters_uptime_lasts_for_one_more_retentio
     shard.idle(RETENTION / 8);
     assert!(shard.receipts.is_empty());
 }
+
+#[test]
+fn a_follower_may_differ_from_a_load_in_a_slot_only_where_an_undo_has_emptied_it() {
+    let slot = |number| Caller::Slot(ClientId(1), number);
+    let with = |numbers: &[u16]| {
+        let mut shard = Shard::new();
+        numbers.iter().for_each(|&number| _ = shard.write(slot(number), 1, b"ok"));
+        shard.commit();
+        shard
+    };
+    let (whole, gapped) = (with(&[0, 1]).receipts, with(&[1]).receipts);
+    assert!(!gapped.has_answers_of(&whole), "it would run a write again");
+    assert!(!whole.has_answers_of(&gapped), "it would answer a write that never ran");
+
+    let mut owner = with(&[0, 1]);
+    owner.write(slot(0), 2, b"ok");
+    let undo = owner.commit();
+    owner.receipts.undo(undo);
+    let (mut snapshot, mut loaded) = (Vec::new(), Receipts::default());
+    assert!(owner.receipts.snapshot_step(&mut ReceiptsCursor::default(), &mut snapshot, MIB));
+    loaded.apply(&snapshot).unwrap();
+    assert!(owner.receipts.has_answers_of(&whole) && whole.has_answers_of(&loaded));
+}

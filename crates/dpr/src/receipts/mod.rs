@@ -446,8 +446,13 @@ impl Receipts {
         fn sessions(of: &Receipts) -> BTreeMap<SessionId, impl PartialEq> {
             of.sessions.receipts.entries().iter().map(|(id, it)| (*id, it.as_logged())).collect()
         }
+        let has_expired_any = |it: &Receipts| it.horizon > Stamp::default();
+        // A client that it lacks would have its writes run again, unless the horizon refuses them.
+        let may_lack =
+            |stamp: Option<Stamp>| stamp.map_or(has_expired_any(self), |it| it <= self.horizon);
         sessions(self) == sessions(other)
-            && self.slots.has_answers_of(&other.slots)
+            && self.slots.has_receipts_of(&other.slots, may_lack)
+            && other.slots.has_receipts_of(&self.slots, |_| has_expired_any(other))
             && self.chains.has_answers_of(&other.chains)
     }
 

@@ -27,6 +27,11 @@ impl Slot {
     pub fn new(serial: u64, version: Version, replies: &[u8]) -> Slot {
         Slot { serial, version, replies: Replies::new(replies) }
     }
+
+    /// It holds nothing too, but can be told from a slot that has lost its receipt in any other way.
+    fn undone() -> Slot {
+        Slot::new(0, Version::default(), &[0])
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -167,13 +172,20 @@ impl Slots {
         }
     }
 
-    /// An undo is not logged, so either may have an empty slot where the other has a receipt that is over.
-    pub fn has_answers_of(&self, other: &Slots) -> bool {
+    /// Whether each receipt of `other` is here too. Neither an undo nor an expiry that was undone is
+    /// logged, so one may be missing where an undo has emptied its slot, or if `may_have_expired`,
+    /// which is given the client's stamp unless the client is known here.
+    pub fn has_receipts_of(
+        &self,
+        other: &Slots,
+        may_have_expired: impl Fn(Option<Stamp>) -> bool,
+    ) -> bool {
         other.clients.iter().all(|(&id, client)| {
-            let mut slots = (0..).zip(&client.slots);
-            slots.all(|(slot, held)| {
-                held.serial == 0
-                    || self.get(id, slot).is_some_and(|it| it == held || it.serial == 0)
+            let stamp = (!self.clients.contains_key(&id)).then_some(client.stamp);
+            let mut receipts = (0..).zip(&client.slots).filter(|(_, held)| held.serial > 0);
+            receipts.all(|(slot, held)| match self.get(id, slot) {
+                Some(own) if *own != Slot::default() => own == held || *own == Slot::undone(),
+                _ => may_have_expired(stamp),
             })
         })
     }
@@ -290,7 +302,7 @@ impl Slots {
         for (id, filled) in undo {
             if let Some(client) = self.clients.get_mut(&id) {
                 for slot in filled {
-                    client.edit(slot, &mut self.heap_bytes, |held| *held = Slot::default());
+                    client.edit(slot, &mut self.heap_bytes, |held| *held = Slot::undone());
                 }
             }
         }
