@@ -105,6 +105,11 @@ impl<'a> Hint<'a> {
     }
 
     #[inline(always)]
+    pub(crate) fn own_key(&self) -> Key<'a> {
+        self.key
+    }
+
+    #[inline(always)]
     pub(crate) fn member(&self) -> &MemberKey<'a> {
         &self.member
     }

@@ -8,6 +8,7 @@ use std::ptr;
 
 use crate::data::{Key, Kind, MemberKey, Place};
 use crate::effect::Effect;
+use crate::hint::Hint;
 use crate::keyspace::{Keyspace, Located, Past};
 
 /// While it lives, only it may change the keyspace.
@@ -44,6 +45,18 @@ impl<'k> Replay<'k> {
         effect: Effect,
         past: &mut impl Past,
     ) {
+        self.apply_hinted(keyspace, &Hint::of_key(keyspace.table().seed(), key), effect, past);
+    }
+
+    /// For the hint's key, and by way of the places that prefetching has found.
+    #[inline(always)]
+    pub fn apply_hinted(
+        &mut self,
+        keyspace: &mut Keyspace,
+        hint: &Hint<'k>,
+        effect: Effect,
+        past: &mut impl Past,
+    ) {
         let kind = match effect {
             Effect::Field(kind, ..) => Some(kind),
             Effect::FieldDeadline(..) => Some(Kind::Hash),
@@ -52,7 +65,7 @@ impl<'k> Replay<'k> {
             Effect::Cell(..) | Effect::NoCells(..) => Some(Kind::Stream),
             _ => None,
         };
-        let at = self.locate(keyspace, key, kind);
+        let at = Located { member: hint.member(), ..self.locate(keyspace, hint.own_key(), kind) };
         keyspace.replayed_effects += 1;
         keyspace.apply(at, effect, past);
     }

@@ -317,10 +317,10 @@ impl Store {
     fn replay(&mut self, bytes: &[u8]) -> Result<(), Corrupt> {
         let names = Bump::new();
         let (mut reader, mut replay) = (Reader::with_names(bytes, &names), Replay::default());
-        let (mut batch, mut hints) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
+        let (mut batch, mut hints) = (Vec::with_capacity(MAX_BATCH), Vec::with_capacity(MAX_BATCH));
         loop {
             let seed = self.keyspace.table().seed();
-            while batch.len() < BATCH {
+            while batch.len() < MAX_BATCH {
                 let offset = reader.offset();
                 let Some((name, effect)) = reader.next().transpose()? else { break };
                 let key = replay.key(&self.keyspace, name);
@@ -334,17 +334,18 @@ impl Store {
                     }
                     _ => Hint::of_key(seed, key),
                 });
-                batch.push((key, effect));
+                batch.push(effect);
             }
             if batch.is_empty() {
                 self.omitted_bytes += reader.omitted_bytes();
                 return Ok(());
             }
-            prefetch_batch(&[self.keyspace.table(); BATCH], &mut hints);
-            hints.clear();
-            for (key, effect) in batch.drain(..) {
-                replay.apply(&mut self.keyspace, key, effect, &mut self.garbage);
+            prefetch_batch(&[self.keyspace.table(); MAX_BATCH], &mut hints);
+            for (hint, &effect) in hints.iter().zip(&batch) {
+                replay.apply_hinted(&mut self.keyspace, hint, effect, &mut self.garbage);
             }
+            hints.clear();
+            batch.clear();
         }
     }
 
