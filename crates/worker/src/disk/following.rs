@@ -38,21 +38,6 @@ impl Advance {
 
     /// After a failure nothing is left, since some of the source may have been applied.
     pub(super) fn run(self) -> Option<Warm> {
-        let cpu = || -> u64 { std::fs::read_to_string("/proc/thread-self/schedstat").unwrap().split(' ').next().unwrap().parse().unwrap() };
-        let kind = match (&self.from, &self.source) { (None, _) if self.can_wait => "first", (None, _) => "migrate", (_, Source::Files(..)) => "files", _ => "blocks" };
-        std::thread::yield_now();
-        let (before, bytes) = (cpu(), self.from.as_ref().map_or(0, |it| it.applied_bytes));
-        let warm = self.run_untimed();
-        std::thread::yield_now();
-        let line = format!("{kind} {} {}\n", cpu() - before, warm.as_ref().map_or(0, |it| it.applied_bytes - bytes));
-        if let Ok(path) = std::env::var("TM_STEPS") {
-            use std::io::Write;
-            std::fs::OpenOptions::new().append(true).create(true).open(path).unwrap().write_all(line.as_bytes()).unwrap();
-        }
-        warm
-    }
-
-    fn run_untimed(self) -> Option<Warm> {
         let mut warm = match (self.from, self.source) {
             (None, Source::Files(replay, seed)) => Warm::read(replay, self.to, seed)?,
             (from, Source::Files(replay, _)) => {

@@ -113,12 +113,11 @@ impl Followers {
     }
 
     /// Starts and ends followers, and gives the disk their next steps.
-    pub fn review(&mut self, cx: &mut Context, now: Time, loads: &Loads, is_saturated: bool) {
+    pub fn review(&mut self, cx: &mut Context, now: Time, loads: &Loads) {
         if now < self.step_at || !cx.is_admitted() {
             return;
         }
-        self.step_at = now + std::env::var("TM_STEP_MS").map_or(STEP_EVERY, |it| Duration::from_millis(it.parse().unwrap()));
-        let pauses = is_saturated && std::env::var("TM_PAUSE").is_ok();
+        self.step_at = now + STEP_EVERY;
         self.give_way(cx);
         let Context { view, config, disk, garbage, is_stopping, .. } = cx;
         let view = view.as_ref().expect("it is admitted");
@@ -140,7 +139,6 @@ impl Followers {
             let is_beside_writer = view.layout.shards[shard.index()].owner == config.worker.node;
             // One that is still in memory from its service here is about to be offered.
             let committed = committed.filter(|_| !loads.has(shard) && now >= follower.retry_at);
-            let committed = committed.filter(|_| !pauses || self.asked.get(&shard) != Some(&Purpose::Failover));
             let step = committed.and_then(|at| follower.begin_step(at, is_beside_writer));
             step.into_iter().for_each(|work| disk.push(view, shard, work));
         }
@@ -269,7 +267,7 @@ impl Follower {
                     from: self.warm.take(),
                     to: committed,
                     source,
-                    can_wait: std::env::var("TM_NICE").is_ok(),
+                    can_wait: false,
                 })
             }
             None => Work::OpenReplay { base, committed, is_beside_writer },
