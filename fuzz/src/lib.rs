@@ -60,7 +60,7 @@ fn coordinator() -> Coordinator {
     let second = Duration::from_secs(1);
     let (max_loss, session_ttl, lease) = (second, 3600 * second, second);
     let config = CoordinatorConfig {
-        follow_above_bytes: None,
+        follow_above_bytes: tidemark_coordinator::FOLLOW_ABOVE_BYTES,
         node: NodeId(0),
         rank: 0,
         site: Default::default(),

@@ -12,7 +12,7 @@ from .scene import ROOT, Phase, Scene
 ALL_CORES = sys.maxsize
 STOCK = "--stock redis-py,ioredis,glide"
 TWO_COPIES = "--shards 8 --nodes 4 --workers 4 --copies 2 --etcd"
-THREE_ZONES = "--shards 12 --nodes 6 --workers 6 --copies 2 --etcd --zones 3 --followers"
+THREE_ZONES = "--shards 12 --nodes 6 --workers 6 --copies 2 --etcd --zones 3"
 FAULT_RUNS = [
     *(
         f"{run} --on-crash {mode}"
@@ -27,7 +27,7 @@ FAULT_RUNS = [
     f"--seed 2 --seconds 45 {TWO_COPIES} {STOCK} --on-crash rollback --mirrors=false",
     f"--seed 5 --seconds 10 {THREE_ZONES} --faults lose-zone",
     f"--seed 7 --seconds 30 {THREE_ZONES} --lease-ms 100 --faults leader,etcd,hold,cut,kill-node,power-loss,lose-zone",
-    "--seed 6 --seconds 30 --shards 8 --nodes 3 --workers 3 --copies 2 --etcd --queues --followers",
+    "--seed 6 --seconds 30 --shards 8 --nodes 3 --workers 3 --copies 2 --etcd --queues",
 ]
 # Nodes pin their threads only where they have many cores, so this one has them all.
 FLOOD = "--seed 3 --flood 200000 --shards 128 --nodes 2 --workers 2"

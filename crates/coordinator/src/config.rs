@@ -10,6 +10,8 @@ use crate::{SealingKey, Site};
 
 /// At its defaults etcd keeps 100,000 writes in memory, and takes about twice their size for that.
 pub const ETCD_BYTES_PER_SWAP: usize = 3000;
+/// A worker loads this much in about the time of a commit, so its shards need no followers.
+pub const FOLLOW_ABOVE_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {
@@ -48,8 +50,8 @@ pub struct CoordinatorConfig {
     /// The units of load a second above which even a worker with short turns is relieved of shards.
     /// With `None`, no worker is.
     pub balance_above: Option<u64>,
-    /// The shards of a worker with this much data each have a follower. If `None`, only moves have them.
-    pub follow_above_bytes: Option<u64>,
+    /// The shards of a worker with this much data each have a follower.
+    pub follow_above_bytes: u64,
     // The limit is off unless `max_memory` is set. `Knobs` in node/config.rs says what it gains,
     // why it is off and when to set it (journal/bug-E14a-uncommitted-work-is-not-counted.md).
     /// The limit on each node's data, if there is one.

@@ -54,7 +54,7 @@ use tidemark_proto::{
 
 use self::abdications::Abdications;
 use self::colleagues::Colleagues;
-pub use self::config::{CoordinatorConfig, ETCD_BYTES_PER_SWAP};
+pub use self::config::{CoordinatorConfig, ETCD_BYTES_PER_SWAP, FOLLOW_ABOVE_BYTES};
 pub use self::fallback::FALL_BACK_AFTER;
 use self::fallback::Fallback;
 pub use self::leader::ALREADY_RUNNING;

@@ -42,8 +42,6 @@ use crate::membership::spawn_relay;
 use crate::stores::embedded::{EmbeddedError, EmbeddedStore};
 use crate::stores::etcd::{EtcdOptions, EtcdStore};
 
-/// A worker loads this much in about the time of a commit, so its shards need no followers.
-const FOLLOW_ABOVE_BYTES: u64 = 16 << 20;
 const MAX_DEFAULT_GATEWAY_THREADS: usize = 16;
 /// In cores.
 const LARGE_SHARE: usize = 16;
@@ -265,8 +263,8 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
             .filter(|&load| load > 0 && config.tuning.max_memory.is_none()),
         follow_above_bytes: config
             .tuning
-            .followers
-            .then(|| config.tuning.follow_above.map_or(FOLLOW_ABOVE_BYTES, |it| it.0)),
+            .follow_above
+            .map_or(tidemark_coordinator::FOLLOW_ABOVE_BYTES, |it| it.0),
         max_memory_bytes: config.tuning.max_memory.map(|limit| limit.0),
         evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),
         min_checkpoint: Duration::from_millis(config.tuning.min_checkpoint_ms),

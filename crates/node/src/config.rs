@@ -228,14 +228,8 @@ pub struct Knobs {
     #[arg(long, value_name = "BOOL", default_value_t = Knobs::default().mirrors)]
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     pub mirrors: bool,
-    // With followers, a lost machine's shards of 440 MB served again after 0.7 to 0.8 s, against 5 to 7 s.
-    // They are off because they took 80% more memory, and a machine that served the main job without them
-    // could not with them (journal/840-followers.md). Turn them on where cores and memory are spare.
-    /// With two copies, keep each shard in a second machine's spare memory, so that a failover loads nothing
-    #[arg(long, value_name = "BOOL", default_value_t = Knobs::default().followers)]
-    #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
-    pub followers: bool,
-    /// The data that a worker must hold for its shards to have followers [default: 16MiB]
+    /// The data that a worker must hold before a second machine keeps its shards in spare memory too,
+    /// so that a failover loads nothing [default: 16MiB]
     #[arg(long, value_name = "SIZE")]
     #[serde(serialize_with = "exact_bytes", skip_serializing_if = "Option::is_none")]
     pub follow_above: Option<ByteSize>,
@@ -296,7 +290,6 @@ impl Default for Knobs {
             evict_stalled_ms: 4000,
             on_crash: OnCrash::default(),
             mirrors: true,
-            followers: false,
             follow_above: None,
             balance_above: None,
             relay_above: LARGE_CLUSTER_WORKERS,

@@ -106,7 +106,7 @@ impl Rig {
             waits_for_store: true,
             evict_stalled_after: None,
             balance_above: None,
-            follow_above_bytes: None,
+            follow_above_bytes: crate::FOLLOW_ABOVE_BYTES,
             max_memory_bytes: None,
             min_checkpoint: Duration::ZERO,
             large_above: tidemark_membership::LARGE_CLUSTER_WORKERS,

@@ -25,7 +25,7 @@ pub(crate) fn config() -> CoordinatorConfig {
         waits_for_store: true,
         evict_stalled_after: None,
         balance_above: None,
-        follow_above_bytes: None,
+        follow_above_bytes: crate::FOLLOW_ABOVE_BYTES,
         max_memory_bytes: None,
         min_checkpoint: Duration::ZERO,
         large_above: tidemark_membership::LARGE_CLUSTER_WORKERS,

@@ -202,7 +202,8 @@ impl Cluster {
             up.args(self.shape.balance_above.map(|load| format!("--balance-above={load}")));
             up.args(self.shape.relay_above.map(|workers| format!("--relay-above={workers}")));
             up.arg(format!("--mirrors={}", self.shape.mirrors));
-            up.arg(format!("--followers={}", self.shape.followers)).arg("--follow-above=0");
+            // Its data is small, and any real cluster has enough for followers.
+            up.arg("--follow-above=0");
             let on_crash = self.shape.on_crash.to_possible_value().expect("no mode is hidden");
             up.args(["--on-crash", on_crash.get_name()]);
             if self.shape.etcd {

@@ -163,11 +163,6 @@ struct Shape {
     #[arg(long, value_name = "BOOL", default_value_t = true)]
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     mirrors: bool,
-    // This puts followers under faults (journal/840-followers.md). It is off as it is for `up`. Set it
-    // after changing them, as CI does in some runs.
-    /// As for `up`, however little data there is
-    #[arg(long)]
-    followers: bool,
     // This puts etcd and the standbys under faults (journal/28-bugs-found-on-real-processes.md). No
     // gain was measured. It is off as it is for `up`, and needs etcd installed. Use it after
     // changing the coordinator.

@@ -39,8 +39,8 @@ pub struct Shape {
     // Stories have none unless they ask, since most need a rollback to undo something
     // (journal/297-mirrors-by-default.md).
     pub has_mirrors: bool,
-    // Stories have none unless they ask, since many expect a shard to stay on its node
-    // (journal/840-followers.md). Two random seeds in three have them.
+    /// Whether a worker's shards have followers however little data it has. Otherwise the default
+    /// applies, which few stories reach. Two random seeds in three set it.
     pub has_followers: bool,
     /// With more than one, their store is shared.
     pub coordinators: usize,

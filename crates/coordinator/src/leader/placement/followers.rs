@@ -59,16 +59,13 @@ impl Followers {
         links: &mut Links,
     ) {
         let is_due = now >= self.plan_at;
+        let least_bytes = cx.config.follow_above_bytes;
         if is_due {
             self.plan_at = now + PLAN_EVERY;
+            self.keep_the_useful(cx, census, now, least_bytes);
+            self.choose(cx, moves, census, now, least_bytes);
         }
-        if let Some(least_bytes) = cx.config.follow_above_bytes {
-            if is_due {
-                self.keep_the_useful(cx, census, now, least_bytes);
-                self.choose(cx, moves, census, now, least_bytes);
-            }
-            self.choose_leaving_owners(cx, moves, census, now, least_bytes);
-        }
+        self.choose_leaving_owners(cx, moves, census, now, least_bytes);
         if is_due || moves.followed().next().is_some() {
             self.ask(cx, moves, links);
         }

@@ -51,7 +51,10 @@ impl CoordinatorProcess {
             fall_back_after: env.shape.may_fall_back.then(|| env.shape.fall_back_after()),
             waits_for_store: env.shape.waits_for_store,
             balance_above: env.shape.balance_above,
-            follow_above_bytes: env.shape.has_followers.then_some(0),
+            follow_above_bytes: match env.shape.has_followers {
+                true => 0,
+                false => tidemark_coordinator::FOLLOW_ABOVE_BYTES,
+            },
             max_memory_bytes: env.shape.room_for_moves,
             evict_stalled_after: env.shape.evict_stalled_after,
             min_checkpoint: env.shape.min_checkpoint,
