@@ -1,6 +1,7 @@
 //! One worker with one shard, at edges that the simulator's small keys and honest gateways miss.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tidemark_command::{Reply, chain, encode_command};
 use tidemark_dpr::{
@@ -17,6 +18,8 @@ use tidemark_proto::{
 };
 
 use super::*;
+use crate::context::Timer;
+use crate::shard::Shard;
 
 mod attempts;
 mod chains;

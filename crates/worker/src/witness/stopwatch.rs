@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 
-use crate::IDLE_CHORES_EVERY;
+use crate::timers::IDLE_CHORES_EVERY;
 
 /// Adds up the steps between its ticks, but for the longest. None counts for more than a worker sleeps.
 #[derive(Default)]
