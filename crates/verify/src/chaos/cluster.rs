@@ -206,6 +206,9 @@ impl Cluster {
             up.arg("--follow-above=0");
             let on_crash = self.shape.on_crash.to_possible_value().expect("no mode is hidden");
             up.args(["--on-crash", on_crash.get_name()]);
+            if self.shape.restores > 0 {
+                up.arg("--archive").arg(self.dir.join(super::restores::ARCHIVE_DIR));
+            }
             if self.shape.etcd {
                 let urls: Vec<_> =
                     (0..ETCD_MEMBERS).map(|member| self.etcd_url(member, 0)).collect();

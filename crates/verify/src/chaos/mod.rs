@@ -7,6 +7,7 @@ mod cluster;
 mod faults;
 mod host;
 mod load;
+mod restores;
 mod timeline;
 
 use std::fs::{self, File};
@@ -31,6 +32,7 @@ use tidemark_runtime::Security;
 use self::cluster::Cluster;
 use self::faults::{FaultKind, Injector};
 use self::load::{LibraryName, Load, Mix, Target, start_libraries};
+use self::restores::Archive;
 use crate::checker::{Report, check};
 use crate::history::{Fault, History};
 
@@ -169,6 +171,11 @@ struct Shape {
     /// Start three etcd members for the coordinators' store
     #[arg(long)]
     etcd: bool,
+    // This checks the archive (journal/980-reading-the-archive.md). It is off as the archive is for
+    // `up`, and takes about a second for each moment. Set it after changing the archive or the log.
+    /// Keep an archive, and afterwards restore and check this many moments: the last, and random ones
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    restores: usize,
     #[arg(long, value_name = "P", default_value_t = 7379)]
     port: u16,
 }
@@ -270,6 +277,8 @@ fn break_own_cluster(
         None => start_libraries(&args.stock, &target)?,
     };
     let load = Load::start(target, mix(args), libraries, seed)?;
+    let archive =
+        (args.shape.restores > 0).then(|| Archive::open(&args.dir, load.now())).transpose()?;
     let rng = SmallRng::seed_from_u64(!seed);
     let (faults, outages, ports_hit) = Default::default();
     let mut injector = Injector {
@@ -287,8 +296,15 @@ fn break_own_cluster(
     };
     let Injector { faults, outages, ports_hit, .. } = injector;
     cluster.objections.extend(result.err().map(|error| format!("{error:#}")));
-    let history = History { faults, outages, ports_hit, ..load.finish()? };
-    Ok((history, cluster.stop()))
+    let mut history = History { faults, outages, ports_hit, ..load.finish()? };
+    let Some(archive) = archive else { return Ok((history, cluster.stop())) };
+    let (is_current, mut objections) = (archive.wait_until_current(), cluster.stop());
+    let (Shape { restores, port, .. }, mut rng) = (&args.shape, SmallRng::seed_from_u64(seed));
+    match is_current.and_then(|()| archive.restore(*restores, *port, &history.workload, &mut rng)) {
+        Ok(restored) => history.restores = restored,
+        Err(error) => objections.push(format!("{error:#}")),
+    }
+    Ok((history, objections))
 }
 
 /// The worker is paused first, so that requests pile up and the other shards run on from versions

@@ -48,7 +48,7 @@ impl Chain {
     }
 }
 
-fn amount(action: Action) -> i64 {
+pub(super) fn amount(action: Action) -> i64 {
     match action {
         Action::Credit(amount) => amount,
         Action::Debit(amount) => -amount,

@@ -8,12 +8,14 @@
 //! 3. `keys` searches for a linearization of that set on each key, ending in the final read.
 //!
 //! A chain is one operation of its session. `chains` holds its steps against the final read.
+//! Last, `restores` checks any moments that were restored from the archive.
 //!
 //! An operation whose fate nothing shows is left out, so the checker raises no false alarm.
 
 mod chains;
 mod keys;
 mod plain;
+mod restores;
 mod sessions;
 mod survival;
 #[cfg(test)]
@@ -46,6 +48,8 @@ pub enum Rule {
     WholeOrNotAtAll,
     /// The contract's section of that name.
     Messages,
+    /// A moment from the archive is a committed cut, of the time that it claims.
+    ExactRestore,
     /// An operation takes effect once in all, and a write's retry gives its original reply.
     ExactlyOnce,
     /// What got `TRYAGAIN` never runs.
@@ -103,6 +107,9 @@ pub struct Tally {
     pub whole_chains_unanswered: u64,
     /// Answered with a failed condition.
     pub refused_chains: u64,
+    /// Moments from the archive, and the operations that they were shown to hold.
+    pub restores: u64,
+    pub restored: u64,
     pub queues: QueueTally,
     /// The most time between the first reply and the last send that one rollback cost a session.
     pub longest_loss_ms: u64,
@@ -143,6 +150,9 @@ impl fmt::Display for Report {
                  {refused_chains} refused by a condition"
             )?;
         }
+        if let Tally { restores: restores @ 1.., restored, .. } = self.tally {
+            writeln!(f, "{restores} moments restored, with {restored} operations in all")?;
+        }
         write!(f, "{}", self.tally.queues)?;
         self.violations.iter().try_for_each(|violation| writeln!(f, "{violation}"))?;
         match self.violations.len() as u64 + self.violations_not_shown {
@@ -174,6 +184,7 @@ pub fn check(history: &History) -> Report {
     let keys = checker.group_by_key();
     checker.find_survivors(&endings, &connections, &keys);
     keys.iter().for_each(|key| checker.check_key(key));
+    history.restores.iter().for_each(|it| checker.check_restored(it, &keys));
     checker.check_every_shard_commits();
     history.disconnections.iter().for_each(|it| checker.check_disconnection(it));
     let (violations, queues) = queues::check(history);

@@ -144,7 +144,7 @@ impl<'a> Checker<'a> {
         });
     }
 
-    fn key_of(&self, op: Op) -> Key {
+    pub(super) fn key_of(&self, op: Op) -> Key {
         let workload = &self.history.workload;
         if workload.is_chain(op.id) { workload.steps(op.id)[0].key } else { workload.key(op.id) }
     }

@@ -11,6 +11,7 @@ use crate::history::SessionKind::{Connection, Native, Token};
 use crate::history::Value::{Insufficient, Int, Nil};
 use crate::history::*;
 
+mod restores;
 mod stock;
 
 const ANY_CREDIT: Action = Credit(0);

@@ -71,6 +71,15 @@ pub struct History {
     pub final_reads: Vec<FinalRead>,
     /// When the first final read was sent, and the last answered. Only keys that expire need it.
     pub read_between: (Time, Time),
+    pub restores: Vec<Restored>,
+}
+
+/// Every key, as a restore of one of the archive's cuts gave it. No key of the run may expire.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Restored {
+    /// The cut's.
+    pub time: Time,
+    pub reads: Vec<FinalRead>,
 }
 
 impl History {
@@ -90,6 +99,7 @@ impl History {
             sessions: Vec::new(),
             final_reads: Vec::new(),
             read_between: (Time(0), Time(u64::MAX)),
+            restores: Vec::new(),
         }
     }
 }

@@ -298,6 +298,11 @@ impl Workload {
         self.place(op).0
     }
 
+    /// Where the key lies in a cluster of another number of shards.
+    pub fn shard_among(&self, key: Key, shards: usize) -> ShardId {
+        shard_of(slot_of(self.tags[key.shard.index()].to_string().as_bytes()), shards)
+    }
+
     pub fn kind(&self, key: Key) -> Kind {
         let kinds = [Kind::List, Kind::List, Kind::Wallet, Kind::Wallet];
         kinds.get(self.form(key)).copied().unwrap_or(Kind::Register)

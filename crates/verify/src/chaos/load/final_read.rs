@@ -2,13 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tidemark_client::{Answer, Call, Completion, Failure, Mode, Reactor};
 use tidemark_dpr::ShardId;
 
 use super::native::{record, replies};
-use super::{SETTLE_TIMEOUT, Shared};
-use crate::history::{Ask, FinalRead, Key, Outcome, SessionKind, SessionLog, Words};
+use super::{SETTLE_TIMEOUT, Shared, Target};
+use crate::history::{Ask, FinalRead, Key, Outcome, SessionKind, SessionLog, Words, Workload};
 
 const KEYS_PER_REQUEST: usize = 64;
 /// Once every shard serves, any chain that takes longer is read half done, and breaks promise 8.
@@ -26,12 +26,19 @@ pub fn run(shared: &Shared) -> Result<(Vec<SessionLog>, Vec<FinalRead>)> {
     let keys = shared.workload.keys();
     let mut previous = None;
     loop {
-        let pass = reader.read(shared, &keys)?;
+        let pass = reader.read(&shared.workload, &keys)?;
         if let Some(reads) = previous.filter(|reads| Some(reads) == pass.as_ref()) {
             return Ok((probes, reads));
         }
         previous = pass;
     }
+}
+
+/// Reads a run's keys from a cluster of any shape that nobody writes to.
+pub fn read_restored(target: &Target, workload: &Workload) -> Result<Vec<FinalRead>> {
+    let mut reader =
+        Reader { reactor: target.connect()?, deadline: Instant::now() + SETTLE_TIMEOUT };
+    reader.read(workload, &workload.keys())?.context("the restored cluster rolled back")
 }
 
 struct Reader {
@@ -75,12 +82,13 @@ impl Reader {
     }
 
     /// `None` if a rollback took some of it.
-    fn read(&mut self, shared: &Shared, keys: &[Key]) -> Result<Option<Vec<FinalRead>>> {
+    fn read(&mut self, workload: &Workload, keys: &[Key]) -> Result<Option<Vec<FinalRead>>> {
         let of_shards = keys.chunk_by(|a, b| a.shard == b.shard);
         let chunks = of_shards.flat_map(|keys| keys.chunks(KEYS_PER_REQUEST));
-        let commands =
-            |keys: &[Key]| keys.iter().map(|&key| shared.workload.final_read(key)).collect();
-        let fates = self.commit(chunks.clone().map(|keys| (keys[0].shard, commands(keys))))?;
+        let commands = |keys: &[Key]| keys.iter().map(|&key| workload.final_read(key)).collect();
+        let shards = self.reactor.core().view().expect("it connected with one").settings.shards;
+        let request = |keys: &[Key]| (workload.shard_among(keys[0], shards), commands(keys));
+        let fates = self.commit(chunks.clone().map(request))?;
         let mut reads = Vec::new();
         for (keys, fate) in chunks.zip(fates) {
             let (Ok(answer), Some(Ok(_))) = fate else { return Ok(None) };

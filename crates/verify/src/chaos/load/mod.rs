@@ -27,6 +27,7 @@ use tidemark_dpr::{ShardId, Time};
 use tidemark_proto::Trust;
 use tidemark_runtime::Security;
 
+pub use self::final_read::read_restored;
 use self::stock::Library;
 pub use self::stock::LibraryName;
 use super::skip;
