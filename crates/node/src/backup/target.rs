@@ -1,11 +1,12 @@
-//! The cluster that a restore fills: one session, which sends its writes in batches and waits for
-//! each, and the steps by which the coordinator closes the cluster and opens it again.
+//! The cluster that a restore fills, and the steps by which the coordinator closes it and opens it again.
+//!
+//! Effects go in batches, on a session for each shard, so the shards apply theirs side by side while
+//! the next are made. Commands go on one more session, and each is waited for.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use tidemark_client::{Answer, Call, Failure, Mode, Options, Reactor};
+use tidemark_client::{Answer, Call, Completion, Failure, Mode, Options, Reactor};
 use tidemark_command::chain::Step;
 use tidemark_command::reply::{Item, Malformed, Reader};
 use tidemark_command::{Database, Reply, encode_command, shard_of};
@@ -48,14 +49,30 @@ pub(super) enum Stop {
     Io(#[from] io::Error),
 }
 
+/// The effects on their way to one shard.
+struct Lane {
+    session: Session,
+    /// The next batch.
+    queued: Vec<u8>,
+    in_flight: Option<Batch>,
+}
+
+struct Batch {
+    id: u64,
+    effects: Vec<u8>,
+    /// Where the piece that is in flight begins.
+    offset: usize,
+}
+
 pub(super) struct Target {
-    reactor: Reactor<()>,
+    /// A piece of a batch is tagged with its shard.
+    reactor: Reactor<Option<ShardId>>,
     admin: Admin,
     /// Without one it is an ordinary client.
     id: Option<RestoreId>,
     session: Session,
     shards: usize,
-    batches: BTreeMap<ShardId, Vec<u8>>,
+    lanes: Vec<Lane>,
 }
 
 impl Target {
@@ -70,8 +87,10 @@ impl Target {
             return Err(BackupError::OtherCluster);
         }
         let shards = view.settings.shards;
-        let (admin, session) = (Admin::new(cluster), Session::new(SessionId(rand::random())));
-        Ok(Target { reactor, admin, id, session, shards, batches: BTreeMap::new() })
+        let session = || Session::new(SessionId(rand::random()));
+        let lane = |_| Lane { session: session(), queued: Vec::new(), in_flight: None };
+        let (admin, lanes) = (Admin::new(cluster), (0..shards).map(lane).collect());
+        Ok(Target { reactor, admin, id, session: session(), shards, lanes })
     }
 
     pub fn restore(&mut self) -> Option<Restore> {
@@ -204,33 +223,56 @@ impl Target {
         let shard = shard_of(key.slot(), self.shards);
         let mut is_written = false;
         while !is_written {
-            let batch = self.batches.entry(shard).or_default();
-            is_written = key.write(batch, BATCH_BYTES);
-            if batch.len() >= BATCH_BYTES {
-                let batch = std::mem::take(batch);
-                self.send(shard, &batch)?;
+            let queued = &mut self.lanes[shard.index()].queued;
+            is_written = key.write(queued, BATCH_BYTES);
+            if queued.len() >= BATCH_BYTES {
+                self.send(shard)?;
             }
         }
         Ok(())
     }
 
+    /// Returns once every shard has applied all that is queued.
     fn flush(&mut self) -> Result<(), Stop> {
-        while let Some((shard, batch)) = self.batches.pop_first() {
-            self.send(shard, &batch)?;
+        ShardId::all(self.shards).try_for_each(|shard| self.send(shard))?;
+        ShardId::all(self.shards).try_for_each(|shard| self.wait_for_lane(shard))
+    }
+
+    fn send(&mut self, shard: ShardId) -> Result<(), Stop> {
+        if self.lanes[shard.index()].queued.is_empty() {
+            return Ok(());
+        }
+        self.wait_for_lane(shard)?;
+        let effects = std::mem::take(&mut self.lanes[shard.index()].queued);
+        self.send_piece(shard, Batch { id: rand::random(), effects, offset: 0 });
+        // So that it leaves now.
+        Ok(self.reactor.turn(Some(Duration::ZERO)).map(drop)?)
+    }
+
+    fn wait_for_lane(&mut self, shard: ShardId) -> Result<(), Stop> {
+        while self.lanes[shard.index()].in_flight.is_some() {
+            self.next_answer()?;
         }
         Ok(())
     }
 
-    fn send(&mut self, shard: ShardId, effects: &[u8]) -> Result<(), Stop> {
-        let (batch, batch_bytes, mut offset) = (rand::random(), effects.len(), 0);
-        while offset < batch_bytes {
-            let bytes = &effects[offset..batch_bytes.min(offset + PIECE_BYTES)];
-            let answer = self.run(shard, &Piece { batch, offset, batch_bytes, bytes }.encode())?;
-            offset = match Reply::decode(&answer.replies)?.0 {
-                reply if reply == Piece::TAKEN => offset + bytes.len(),
-                reply if reply == Piece::START_AGAIN => 0,
-                reply => return Err(Stop::Refused(shard, format!("{reply:?}"))),
-            };
+    fn send_piece(&mut self, shard: ShardId, batch: Batch) {
+        let (offset, batch_bytes) = (batch.offset, batch.effects.len());
+        let bytes = &batch.effects[offset..batch_bytes.min(offset + PIECE_BYTES)];
+        let piece = Piece { batch: batch.id, offset, batch_bytes, bytes }.encode();
+        self.submit(self.lanes[shard.index()].session.clone(), shard, &piece, Some(shard));
+        self.lanes[shard.index()].in_flight = Some(batch);
+    }
+
+    fn piece_answered(&mut self, shard: ShardId, answer: &Answer) -> Result<(), Stop> {
+        let mut batch = self.lanes[shard.index()].in_flight.take().expect("it was sent");
+        batch.offset = match Reply::decode(&answer.replies)?.0 {
+            reply if reply == Piece::TAKEN => batch.offset + PIECE_BYTES,
+            reply if reply == Piece::START_AGAIN => 0,
+            reply => return Err(Stop::Refused(shard, format!("{reply:?}"))),
+        };
+        if batch.offset < batch.effects.len() {
+            self.send_piece(shard, batch);
         }
         Ok(())
     }
@@ -249,32 +291,58 @@ impl Target {
 
     /// Runs one operation.
     fn run(&mut self, shard: ShardId, commands: &[u8]) -> Result<Answer, Stop> {
-        let (now, deadline) = (self.reactor.now(), self.deadline());
-        let call = Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
-        self.reactor.core().submit(now, self.session.clone(), call, ());
-        self.complete()
+        self.submit(self.session.clone(), shard, commands, None);
+        let (session, answer) = self.complete()?;
+        self.session = session;
+        Ok(answer)
     }
 
-    pub fn commit(&mut self) -> Result<(), Stop> {
+    fn submit(&mut self, session: Session, shard: ShardId, commands: &[u8], tag: Option<ShardId>) {
         let (now, deadline) = (self.reactor.now(), self.deadline());
-        self.reactor.core().wait_committed(now, self.session.clone(), deadline, ());
-        self.complete().map(drop)
+        let call = Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
+        self.reactor.core().submit(now, session, call, tag);
+    }
+
+    /// Of every session. Nothing may be in flight.
+    pub fn commit(&mut self) -> Result<(), Stop> {
+        self.session = self.wait_for_commit(self.session.clone())?;
+        for lane in 0..self.shards {
+            self.lanes[lane].session = self.wait_for_commit(self.lanes[lane].session.clone())?;
+        }
+        Ok(())
+    }
+
+    fn wait_for_commit(&mut self, session: Session) -> Result<Session, Stop> {
+        let (now, deadline) = (self.reactor.now(), self.deadline());
+        self.reactor.core().wait_committed(now, session, deadline, None);
+        self.complete().map(|(session, _)| session)
     }
 
     fn deadline(&self) -> Option<Time> {
         Some(self.reactor.now().time + TIMEOUT)
     }
 
-    fn complete(&mut self) -> Result<Answer, Stop> {
+    fn complete(&mut self) -> Result<(Session, Answer), Stop> {
         loop {
-            if let Some(completion) = self.reactor.core().poll_completion() {
-                self.session = completion.session;
-                return Ok(completion.result?);
+            if let Some(completed) = self.next_answer()? {
+                return Ok(completed);
             }
-            self.reactor.turn(None)?;
+        }
+    }
+
+    /// Waits for any request, and gives its answer unless it was a piece's.
+    fn next_answer(&mut self) -> Result<Option<(Session, Answer)>, Stop> {
+        loop {
             if self.restore().map(|restore| restore.id) != self.id {
                 return Err(Stop::Replaced);
             }
+            if let Some(Completion { session, tag, result }) = self.reactor.core().poll_completion()
+            {
+                let Some(shard) = tag else { return Ok(Some((session, result?))) };
+                self.lanes[shard.index()].session = session;
+                return self.piece_answered(shard, &result?).map(|()| None);
+            }
+            self.reactor.turn(None)?;
         }
     }
 }
