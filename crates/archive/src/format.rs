@@ -61,7 +61,7 @@ pub struct ArchivedCut {
     pub since: u64,
     /// If the entry before is a cut, these include every run that leads from there to here.
     pub runs: Vec<Run>,
-    /// None ends after this cut.
+    /// None is after this cut.
     pub snapshots: Vec<Snapshot>,
     pub resume: Resume,
 }
@@ -97,12 +97,11 @@ pub struct Run {
     pub extent: Extent,
 }
 
-/// Its chunks, and then the blocks from `begin`, give the shard's state at `end` or later.
+/// Its payloads take an empty shard to its state at `position`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub shard: ShardId,
-    pub begin: Position,
-    pub end: Position,
+    pub position: Position,
     pub chunks: Vec<Extent>,
 }
 

@@ -93,7 +93,7 @@ impl Author {
         self.cut_with(|cut, object| {
             for (shard, blocks) in ShardId::all(SHARDS).zip(&logs) {
                 let (at, chunks) = (cut.positions[shard.index()], vec![object.add(blocks)]);
-                cut.snapshots.push(Snapshot { shard, begin: at, end: at, chunks });
+                cut.snapshots.push(Snapshot { shard, position: at, chunks });
             }
         })
     }

@@ -60,9 +60,9 @@ impl Listing {
     /// From an empty store, by the newest snapshot that will do.
     pub fn plan(&mut self, shard: ShardId, target: Position) -> Option<Plan> {
         let snapshots = self.snapshots.remove(&shard).unwrap_or_default().into_iter();
-        let usable = snapshots.filter(|it| it.end.offset <= target.offset);
-        let snapshot = usable.max_by_key(|it| it.begin.offset);
-        let begin = snapshot.as_ref().map_or(Position::default(), |it| it.begin);
+        let usable = snapshots.filter(|it| it.position.offset <= target.offset);
+        let snapshot = usable.max_by_key(|it| it.position.offset);
+        let begin = snapshot.as_ref().map_or(Position::default(), |it| it.position);
         match self.walk_back(shard, target, begin) {
             Ok(plan) => Some(Plan { chunks: snapshot.map_or(Vec::new(), |it| it.chunks), ..plan }),
             Err(shorter) => Some(shorter).filter(|it| it.begin.is_fresh_start()),

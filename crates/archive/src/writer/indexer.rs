@@ -168,7 +168,7 @@ impl Indexer {
                     cut.and_then(|it| it.runs.as_mut()).expect("they were ordered").extend(runs);
                 }
                 Stored::Snapshot(snapshot, since) => {
-                    chain.set_base(snapshot.shard, snapshot.end, since);
+                    chain.set_base(snapshot.shard, snapshot.position, since);
                     chain.snapshots.push(snapshot);
                 }
             }

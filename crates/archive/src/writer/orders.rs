@@ -199,7 +199,7 @@ impl Orders {
                     }
                     stored.push(Stored::Runs(cut, runs, footprint));
                 }
-                (Some(Outcome::Snapshot(it)), None) if it.end == need.span.to => {
+                (Some(Outcome::Snapshot(it)), None) if it.position == need.span.to => {
                     stored.push(Stored::Snapshot(it, need.since));
                     self.needs.remove(&key);
                 }

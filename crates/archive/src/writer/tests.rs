@@ -204,8 +204,7 @@ impl World {
             let [first, end] = [from, to].map(|it| shard.positions.binary_search(&it).unwrap());
             if order.task == Task::Snapshots {
                 let chunks = vec![object.add(&shard.blocks[..end])];
-                let snapshot =
-                    Outcome::Snapshot(Snapshot { shard: id, begin: to, end: to, chunks });
+                let snapshot = Outcome::Snapshot(Snapshot { shard: id, position: to, chunks });
                 return if is_owner && end >= shard.snapshot { snapshot } else { Outcome::Lacking };
             }
             let removed = self.nodes[usize::from(node.0)].unarchived.values();

@@ -118,7 +118,7 @@ impl Uploader {
                 objects.check().map_err(|error| error.to_string())
             });
             chunks.extend(batch.take().map(|it| objects.add(&it)));
-            let snapshot = Snapshot { shard, begin: to, end: to, chunks };
+            let snapshot = Snapshot { shard, position: to, chunks };
             if is_whole { Outcome::Snapshot(snapshot) } else { Outcome::Lacking }
         };
         order.spans.iter().map(store).collect()
