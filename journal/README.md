@@ -355,6 +355,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 891 | [The request path's changes, read by someone else](891-the-request-path-read-by-someone-else.md) |
 | 900 | [A thousand machines](900-a-thousand-machines.md) |
 | 970 | [Writing the archive](970-writing-the-archive.md) |
+| 980 | [The archive's format, and reading it](980-reading-the-archive.md) |
 
 ## Bugs
 

@@ -20,7 +20,7 @@ FAULT_RUNS = [
         for run in (
             f"--seed 1 --seconds 45 --shards 8 --nodes 2 --workers 4 {STOCK}",
             f"--seed 2 --seconds 45 {TWO_COPIES} {STOCK}",
-            f"--seed 4 --seconds 30 {TWO_COPIES} --relay-above 0 --scripts --chains",
+            f"--seed 4 --seconds 30 {TWO_COPIES} --relay-above 0 --scripts --chains --restores 4",
         )
     ),
     # Mirrors leave a rollback little to undo, so one run with two copies has none.

@@ -2,17 +2,20 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use object_store::memory::InMemory;
 use tempfile::TempDir;
 use tidemark_archive::changes::{self, Query, Start};
 use tidemark_archive::{
-    ArchiveError, ArchivedCut, Body, Bucket, Entry, Index, Moment, Object, ObjectId, Run, Snapshot,
-    Url,
+    ArchiveError, ArchivedCut, Base, Body, Bucket, Entry, Index, Moment, Object, ObjectId, Resume,
+    Run, Snapshot, Url,
 };
 use tidemark_command::{Command, Database, encode_command, shard_of, slot_of};
 use tidemark_dpr::{ClusterId, NodeId, Position, Receipts, ShardId, WallTime};
 use tidemark_log::end_with;
 use tidemark_proto::copy::Payload;
+use tidemark_proto::{EraId, Point, RestoreId};
 use tidemark_store::{Changes, Loader, Store};
 use tidemark_worker::payload::{apply, pack};
 
@@ -43,6 +46,12 @@ struct Author {
 
 fn open(dir: &Path) -> Index {
     Index::new(Bucket::open(&Url::Directory(dir.into())).unwrap())
+}
+
+/// Readers do without it, but the fixture must show its form.
+fn resume() -> Resume {
+    let (point, restore) = (Point { era: EraId(1), progress: 2 }, Some(RestoreId(3)));
+    Resume { point, restore, oldest_period: 4, bases: vec![Base { since: 5, offset: 6 }] }
 }
 
 impl Author {
@@ -100,7 +109,7 @@ impl Author {
 
     fn cut_with(&mut self, edit: impl FnOnce(&mut ArchivedCut, &mut Object)) -> Vec<u128> {
         let mut object = Object::new(ObjectId::new(NodeId(0), 0));
-        let mut cut = ArchivedCut { since: self.since, ..ArchivedCut::default() };
+        let mut cut = ArchivedCut { since: self.since, resume: resume(), ..ArchivedCut::default() };
         for (shard, log) in ShardId::all(SHARDS).zip(&mut self.logs) {
             let start = std::mem::replace(&mut log.archived, log.blocks.len());
             if start < log.archived {
@@ -330,4 +339,38 @@ fn changes_begin_and_end_where_asked_and_never_pass_a_gap() {
     assert_eq!(cuts(Start::Oldest, None), "6 7");
     assert_eq!(cuts(Start::After(2), None), "the archive does not go back so far");
     assert_eq!(cuts(from(0), None), "the archive does not go back so far");
+}
+
+/// It is the [`story`], and then a mark. Never write it again: add another beside it.
+#[test]
+fn an_archive_of_format_1_still_opens() {
+    let index = open(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1"));
+    let (author, states) = story();
+    for number in [1, 2, 3, 5, 6, 7] {
+        let state = states[number as usize].clone();
+        assert_eq!(restore(&index, Some(number * 1000)).unwrap(), (number, state));
+    }
+    assert_eq!(changes(&index, Query::default()), changes(&author.index, Query::default()));
+    assert_eq!(index.get(7).unwrap().unwrap().cut().unwrap().resume, resume());
+    assert_eq!(index.get(8).unwrap().unwrap().body, Body::Promoted { by: ClusterId(8) });
+    assert_eq!(restore(&index, None).unwrap().0, 7);
+}
+
+#[test]
+fn both_ends_and_any_time_are_found_among_several_folders_of_entries() {
+    let url = Url::Directory("memory".into());
+    let index = Index::new(Bucket::over(&url, Arc::new(InMemory::new())).unwrap());
+    for number in 990..3010 {
+        let positions = vec![Position::default()];
+        let body = Body::Cut(ArchivedCut { positions, since: number, ..ArchivedCut::default() });
+        let time = WallTime(number * 1000);
+        index.append(&Entry { number, cluster: ClusterId(7), time, body }).unwrap();
+    }
+    index.delete(1500..2600).unwrap();
+    assert_eq!((index.first().unwrap(), index.last().unwrap()), (Some(990), Some(3009)));
+    for number in [990, 999, 1000, 1498, 2600, 3009] {
+        assert_eq!(restore(&index, Some(number * 1000 + 1)).unwrap().0, number);
+    }
+    let said = refusal(&index, 2_000_000);
+    assert!(said.contains("(cut 1499)") && said.contains("(cut 2600)"), "{said}");
 }

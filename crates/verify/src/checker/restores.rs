@@ -11,7 +11,7 @@ use tidemark_dpr::Time;
 
 use super::survival::times_applied;
 use super::{Checker, Fate, KeyOps, Op, OpIndex, Proof, Rule};
-use crate::history::{Action, Key, Kind, OpId, Restored, Value, marks_in};
+use crate::history::{Action, Key, Kind, Naming, OpId, Restored, Value, marks_in};
 
 /// A cut's time is taken after its commit, and by this much at most unless a fault holds the leader up.
 const MAX_TIME_AFTER_COMMIT: Duration = Duration::from_secs(1);
@@ -105,18 +105,20 @@ impl Checker<'_> {
 
     /// How often each of a chain's steps shows.
     fn steps_applied(&self, moment: &Moment, op: Op) -> Vec<usize> {
+        let op = Op { id: self.history.workload.original(op.id), ..op };
         let steps =
             self.history.workload.steps(op.id).into_iter().filter(|it| it.action != Action::Set);
         steps.map(|it| times_applied(Op { action: it.action, ..op }, moment.read(it.key))).collect()
     }
 
-    /// Returns the chains that stand.
+    /// Returns the chains that stand, but for those sent twice, of which either may have run.
     fn check_whole_chains(&mut self, moment: &Moment) -> Vec<OpIndex> {
         let mut whole = Vec::new();
         for index in self.by_id[self.history.workload.shards()].clone().into_iter().flatten() {
             let (op, times) = (self.op(index), self.steps_applied(moment, self.op(index)));
             if times.iter().all(|&it| it == 1) {
-                whole.push(index);
+                let is_repeated = self.history.workload.naming(op.id) == Naming::Repeated;
+                whole.extend((!is_repeated).then_some(index));
             } else if times.iter().any(|&it| it > 0) {
                 self.object_to(moment, op, "has a chain in part, or a step twice");
             }
