@@ -250,6 +250,15 @@ class Session {
         return Reply(*reply).elements;
     }
 
+    /// A chain that happens once. Its outcome is kept in `key` for so long, and answers any repeat.
+    std::vector<Reply> chain_once(std::string_view key, std::chrono::seconds keep, const std::vector<Command> &commands) {
+        detail::Use use(state_, holder_);
+        const tidemark_reply *reply;
+        detail::CommandsView view(commands);
+        detail::check(tidemark_chain_once(use, {key.data(), key.size()}, uint64_t(keep.count()), view.commands.data(), commands.size(), &reply), use);
+        return Reply(*reply).elements;
+    }
+
     std::vector<Reply> transaction(const std::vector<Command> &commands) {
         detail::Use use(state_, holder_);
         const tidemark_reply *reply;
@@ -365,6 +374,10 @@ class Queue {
     }
     void chain(Session &session, const std::vector<Command> &commands, Callback done) {
         start(session, std::move(done), tidemark_start_chain, detail::CommandsView(commands).commands.data(), commands.size());
+    }
+    void chain_once(Session &session, std::string_view key, std::chrono::seconds keep, const std::vector<Command> &commands, Callback done) {
+        start(session, std::move(done), tidemark_start_chain_once, tidemark_bytes{key.data(), key.size()}, uint64_t(keep.count()),
+              detail::CommandsView(commands).commands.data(), commands.size());
     }
     void transaction(Session &session, const std::vector<Command> &commands, Callback done) {
         start(session, std::move(done), tidemark_start_transaction, detail::CommandsView(commands).commands.data(), commands.size());

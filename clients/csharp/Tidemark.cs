@@ -176,6 +176,16 @@ namespace Tidemark
             return new Outcome(status, it, reply);
         });
 
+        /// <summary>A chain that happens once. Its outcome is kept in the key for so many seconds, and answers any repeat.</summary>
+        public object[] ChainOnce(object key, ulong seconds, params object[][] commands) => (object[])Deliver(it =>
+        {
+            CheckSeen();
+            var reply = IntPtr.Zero;
+            var status = Native.WithArgs(new[] { key }, (name, _) =>
+                Native.WithCommands(commands, (chain, count) => Native.tidemark_chain_once(it, name[0], seconds, chain, count, out reply)));
+            return new Outcome(status, it, reply);
+        });
+
         public object[] Transaction(params object[][] commands) => (object[])Deliver(it =>
         {
             CheckSeen();
@@ -376,6 +386,9 @@ namespace Tidemark
             Native.WithArgs(command, (args, count) => Native.tidemark_start_execute(handle, it, args, count, tag)));
         public Task<object> Chain(Session session, params object[][] commands) => Start(session, (it, tag) =>
             Native.WithCommands(commands, (chain, count) => Native.tidemark_start_chain(handle, it, chain, count, tag)));
+        public Task<object> ChainOnce(Session session, object key, ulong seconds, params object[][] commands) => Start(session, (it, tag) =>
+            Native.WithArgs(new[] { key }, (name, _) =>
+                Native.WithCommands(commands, (chain, count) => Native.tidemark_start_chain_once(handle, it, name[0], seconds, chain, count, tag))));
         public Task<object> Transaction(Session session, params object[][] commands) => Start(session, (it, tag) =>
             Native.WithCommands(commands, (all, count) => Native.tidemark_start_transaction(handle, it, all, count, tag)));
         public Task WaitCommitted(Session session) => Start(session, (it, tag) => Native.tidemark_start_wait_committed(handle, it, tag));
@@ -452,6 +465,7 @@ namespace Tidemark
         [DllImport(Library)] internal static extern Status tidemark_set_timeout(ulong session, uint timeoutMs);
         [DllImport(Library)] internal static extern Status tidemark_execute(ulong session, Bytes[] args, UIntPtr count, out IntPtr reply);
         [DllImport(Library)] internal static extern Status tidemark_chain(ulong session, Command[] commands, UIntPtr count, out IntPtr reply);
+        [DllImport(Library)] internal static extern Status tidemark_chain_once(ulong session, Bytes key, ulong seconds, Command[] commands, UIntPtr count, out IntPtr reply);
         [DllImport(Library)] internal static extern Status tidemark_transaction(ulong session, Command[] commands, UIntPtr count, out IntPtr reply);
         [DllImport(Library)] internal static extern Status tidemark_begin_action(ulong session);
         [DllImport(Library)] internal static extern Status tidemark_end_action(ulong session);
@@ -468,6 +482,7 @@ namespace Tidemark
         [DllImport(Library)] internal static extern Status tidemark_queue_free(ulong queue);
         [DllImport(Library)] internal static extern Status tidemark_start_execute(ulong queue, ulong session, Bytes[] args, UIntPtr count, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_start_chain(ulong queue, ulong session, Command[] commands, UIntPtr count, ulong tag);
+        [DllImport(Library)] internal static extern Status tidemark_start_chain_once(ulong queue, ulong session, Bytes key, ulong seconds, Command[] commands, UIntPtr count, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_start_transaction(ulong queue, ulong session, Command[] commands, UIntPtr count, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_start_wait_committed(ulong queue, ulong session, ulong tag);
         [DllImport(Library)] internal static extern Status tidemark_start_resolve(ulong queue, ulong session, ulong tag);

@@ -12,6 +12,7 @@ the driver overwrites them once the call has returned. The answer is a line of `
     resolve S                             `nothing` if no command is in doubt
     wait S | acknowledge S | token S | issued S
     trade S PAYER PAYEE AMOUNT            calls the language's example
+    once S KEY SECONDS FROM TO AMOUNT     runs a DEBIT and an INCRBY as one CHAIN ONCE; gives both replies
     transact S KEY OTHER                  increments both in one transaction; gives the second reply
     act S FROM TO AMOUNT                  runs a DEBIT and an INCRBY as one action; gives the first reply
     begin S                               starts `run`, whose action waits to be told its commands

@@ -651,6 +651,33 @@ class Scenarios(unittest.TestCase):
         self.assertEqual(ann("issued"), 1)
         self.assert_purses(130, 70)
 
+    def test_a_named_trade_happens_once_whichever_sessions_send_it(self):
+        ann = self.start_trading(*QUICK_COMMITS)
+        bob, order = Session(self.driver, "bob"), ("gold:{b}", "gold:{a}", 70)
+        self.assertEqual([it("once", "order:1", 600, *order) for it in (ann, bob, ann)], [[30, 70]] * 3)
+        with self.fails("command", code="CONFLICT"):
+            bob("once", "order:1", 600, "gold:{b}", "gold:{a}", 1)
+        for purse in (30, 100):
+            self.cluster.commit(("SET", "gold:{b}", purse))
+            with self.fails("command", code="INSUFFICIENT"):
+                bob("once", "order:2", 600, *order)
+        with self.assertRaises(Failed):
+            bob("once", "gold:{a}", 600, *order)
+        self.assertEqual([ann("issued"), bob("issued")], [2, 4])
+        self.assert_purses(100, 70)
+
+    def test_another_process_gets_the_outcome_of_a_named_trade_whose_client_and_worker_died(self):
+        ann, order = self.start_trading(*PATIENT, nodes=3), ("order:{a}", 600, "gold:{b}", "gold:{a}", 30)
+        worker = self.cluster.pid("worker", 0)
+        os.kill(worker, signal.SIGSTOP)
+        self.driver.start("once", ann.name, *order)
+        until(lambda: self.cluster.unfinished_chains() == 1)
+        self.driver.stop()
+        os.kill(worker, signal.SIGKILL)
+        self.connect(driver := self.new_driver())
+        self.assertEqual(Session(driver, "bob")("once", *order), [70, 30])
+        self.assert_purses(70, 30)
+
     def test_a_trade_ends_although_its_client_and_the_payees_worker_die(self):
         ann = self.start_trading(*PATIENT, nodes=3)
         worker = self.stop_once_the_trade_is_recorded(ann)

@@ -59,6 +59,14 @@ class Commands:
         """
         return self._execute_whole("CHAIN", commands)
 
+    def chain_once(self, key: str | bytes, seconds: int, *commands: Command) -> Any:
+        """Like chain, but it happens once, whichever sessions send it.
+
+        Its outcome is kept in the key for so many seconds. Until then the same commands get that
+        outcome and change nothing, and others raise the CommandError CONFLICT.
+        """
+        return self._execute_whole("CHAIN", commands, "ONCE", key, seconds)
+
     def transaction(self, *commands: Command) -> Any:
         """Runs commands on one slot as one operation, like MULTI and EXEC.
 
@@ -66,10 +74,11 @@ class Commands:
         """
         return self._execute_whole("TRANSACTION", commands)
 
-    def _execute_whole(self, name: str, commands: tuple[Command, ...]) -> Any:
+    def _execute_whole(self, name: str, commands: tuple[Command, ...], *head: Any) -> Any:
         if any(isinstance(command, (str, bytes)) for command in commands):
             raise DataError(f"give each of a {name.lower()}'s commands as a tuple")
-        return self._execute((name, *(word for it in commands for word in (len(it), *it))), None)
+        words = (word for it in commands for word in (len(it), *it))
+        return self._execute((name, *head, *words), None)
 
     def debit(self, name: str | bytes, amount: int) -> Any:
         """Subtracts and returns the new balance, or raises the CommandError INSUFFICIENT."""

@@ -129,6 +129,8 @@ static class Driver
             case "wait":
                 while (true)
                     try { session.WaitCommitted(); return true; } catch (UnavailableException) { }
+            case "once":
+                return session.ChainOnce(words[2], ulong.Parse(words[3]), new object[] { "DEBIT", words[4], words[6] }, new object[] { "INCRBY", words[5], words[6] });
             case "transact": return session.Transaction(new object[] { "INCR", words[2] }, new object[] { "INCR", words[3] })[1];
             case "act":
                 return session.Run(action =>

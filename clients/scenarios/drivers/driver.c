@@ -197,6 +197,10 @@ static int obey(FILE *out, char **words) {
         if (!(status = tidemark_token(*session, &token))) fprintf(out, "\"%s\"", token);
     } else if (!strcmp(verb, "issued")) {
         if (!(status = tidemark_issued(*session, &issued))) fprintf(out, "%" PRIu64, issued);
+    } else if (!strcmp(verb, "once")) {
+        tidemark_bytes debit[] = {text("DEBIT"), text(words[4]), text(words[6])}, credit[] = {text("INCRBY"), text(words[5]), text(words[6])};
+        status = tidemark_chain_once(*session, text(words[2]), strtoull(words[3], NULL, 10), (tidemark_command[]){{debit, 3}, {credit, 3}}, 2, &reply);
+        if (!status) print_reply(out, reply);
     } else if (!strcmp(verb, "transact")) {
         tidemark_bytes first[] = {text("INCR"), text(words[2])}, second[] = {text("INCR"), text(words[3])};
         status = tidemark_transaction(*session, (tidemark_command[]){{first, 2}, {second, 2}}, 2, &reply);

@@ -169,6 +169,10 @@ static string obey(const Words &words) {
         try { return session.wait_committed(), "true"; }
         catch (const tidemark::UnavailableError &) {}
     }
+    if (verb == "once") {
+        auto replies = session.chain_once(words[2], std::chrono::seconds(stoi(words[3])), {{"DEBIT", words[4], words[6]}, {"INCRBY", words[5], words[6]}});
+        return '[' + json(replies.at(0)) + ',' + json(replies.at(1)) + ']';
+    }
     if (verb == "transact") return json(session.transaction({{"INCR", words[2]}, {"INCR", words[3]}}).at(1));
     if (verb == "act") return to_string(session.run([&](Session &action) {
         int64_t left = action.execute("DEBIT", words[2], words[4]).integer;

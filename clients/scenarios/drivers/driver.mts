@@ -107,6 +107,8 @@ async function obey([verb, first, ...rest]: string[]): Promise<unknown> {
       return session.issued;
     case "trade":
       return trade(session, rest[0], rest[1], Number(rest[2]));
+    case "once":
+      return session.chainOnce(rest[0], Number(rest[1]), ["DEBIT", rest[2], rest[4]], ["INCRBY", rest[3], rest[4]]);
     case "transact":
       return (await session.transaction(["INCR", rest[0]], ["INCR", rest[1]]))[1];
     case "act":

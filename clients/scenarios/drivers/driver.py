@@ -49,7 +49,7 @@ class Blocking:
 
     def __getattr__(self, name):
         found = getattr(self.inner, name)
-        if not inspect.iscoroutinefunction(found) and not (IS_ASYNC and name == "chain"):
+        if not inspect.iscoroutinefunction(found) and not (IS_ASYNC and name in ("chain", "chain_once")):
             return found
         return lambda *args: loop.run_until_complete(found(*args))
 
@@ -231,6 +231,8 @@ def obey(verb, *words):
             return getattr(session, verb)
         case "trade", _, payer, payee, amount:
             return trade(session, payer, payee, int(amount))
+        case "once", _, key, seconds, payer, payee, amount:
+            return session.chain_once(key, int(seconds), ("DEBIT", payer, amount), ("INCRBY", payee, amount))
         case "transact", _, key, other:
             replies = session.transaction(("INCR", key), ("INCR", other))
             return to_hex((loop.run_until_complete(replies) if IS_ASYNC else replies)[1])

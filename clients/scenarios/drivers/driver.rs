@@ -171,6 +171,11 @@ impl Driver {
             (["trade", _, payer, payee, amount], _, Some(session)) => {
                 example::trade(session, payer, payee, amount.parse().unwrap()).await?.into()
             }
+            (["once", _, key, seconds, payer, payee, amount], _, Some(session)) => {
+                let chain = tidemark_client::Chain::once(key, seconds.parse().unwrap());
+                let chain = chain.then(("DEBIT", payer, amount)).then(("INCRBY", payee, amount));
+                to_json(Reply::Array(session.chain(&chain).await?))
+            }
             (["transact", _, key, other], _, Some(session)) => {
                 let commands: [&[&[u8]]; 2] =
                     [&[b"INCR", key.as_bytes()], &[b"INCR", other.as_bytes()]];

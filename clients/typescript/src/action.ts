@@ -26,7 +26,7 @@ const DIVERGED =
   "it must send the same commands whenever it gets the same replies";
 
 /** A session's commands, as `Session.run` gives them to an action. They wait out outages. */
-export type Action = Commands & Pick<Session, "execute" | "executeBuffer" | "chain" | "transaction">;
+export type Action = Commands & Pick<Session, "execute" | "executeBuffer" | "chain" | "chainOnce" | "transaction">;
 
 /** The calls of a session that `run` holds. */
 export interface HeldSession {
@@ -70,6 +70,8 @@ function actionOf(execute: (call: Call) => Promise<unknown>): Action {
     execute: (...command: Command) => execute({ command, asBuffers: false }),
     executeBuffer: (...command: Command) => execute({ command, asBuffers: true }),
     chain: (...commands: Command[]) => execute(wholeOf("CHAIN", commands)),
+    chainOnce: (key: Command[number], seconds: number, ...commands: Command[]) =>
+      execute(wholeOf("CHAIN", commands, "ONCE", key, seconds)),
     transaction: (...commands: Command[]) => execute(wholeOf("TRANSACTION", commands)),
   };
   for (const [name, make] of methods()) action[name] = async (...args: unknown[]) => execute(make(args));

@@ -91,7 +91,11 @@ function toRecord(reply: unknown): Record<string, unknown> {
 }
 
 /** A chain or a transaction as one request, in which each command follows its count of words. */
-export function wholeOf(name: "CHAIN" | "TRANSACTION", commands: readonly Readonly<Command>[]): Call {
+export function wholeOf(
+  name: "CHAIN" | "TRANSACTION",
+  commands: readonly Readonly<Command>[],
+  ...head: Command[number][]
+): Call {
   const words = commands.flatMap((command) => [command.length, ...command]);
-  return { command: [name, ...words], asBuffers: false };
+  return { command: [name, ...head, ...words], asBuffers: false };
 }

@@ -157,6 +157,15 @@ export class Session {
   }
 
   /**
+   * Like `chain`, but it happens once, whichever sessions send it. Its outcome is kept in `key` for so many
+   * seconds. Until then the same commands get that outcome and change nothing, and others throw CONFLICT.
+   */
+  async chainOnce<const Chain extends readonly Readonly<Command>[]>(key: Command[number], seconds: number, ...commands: Chain) {
+    const call = wholeOf("CHAIN", commands, "ONCE", key, seconds);
+    return (await this.#exclusively(() => this.#execute(call))) as ChainReplies<Chain>;
+  }
+
+  /**
    * Runs commands on one slot as one operation, like MULTI and EXEC, and returns their replies.
    * A command's own error is among them, and does not stop the others.
    */

@@ -224,7 +224,23 @@ pub unsafe extern "C" fn tidemark_chain(
     reply: Option<&mut MaybeUninit<*const tidemark_reply>>,
 ) -> tidemark_status {
     // SAFETY: the caller's promise.
-    block(unsafe { with_chain(session, commands, count) }, Call::Chain, reply)
+    block(unsafe { with_chain(session, None, commands, count) }, Call::Chain, reply)
+}
+
+/// Like `tidemark_chain`, but it happens once, whichever sessions send it. Its outcome is kept in `key` for
+/// so many seconds. Until then the same commands get that outcome and change nothing, and others get the
+/// command error `CONFLICT`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidemark_chain_once(
+    session: tidemark_session,
+    key: tidemark_bytes,
+    seconds: u64,
+    commands: *const tidemark_command,
+    count: usize,
+    reply: Option<&mut MaybeUninit<*const tidemark_reply>>,
+) -> tidemark_status {
+    // SAFETY: the caller's promise.
+    block(unsafe { with_chain(session, Some((key, seconds)), commands, count) }, Call::Chain, reply)
 }
 
 /// Runs commands whose keys share a slot as one operation, like `MULTI` and `EXEC`. The reply has each
@@ -416,7 +432,23 @@ pub unsafe extern "C" fn tidemark_start_chain(
     tag: u64,
 ) -> tidemark_status {
     // SAFETY: the caller's promise.
-    start(queue, unsafe { with_chain(session, commands, count) }, Call::Chain, tag)
+    start(queue, unsafe { with_chain(session, None, commands, count) }, Call::Chain, tag)
+}
+
+/// Starts `tidemark_chain_once`, in the same way.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidemark_start_chain_once(
+    queue: tidemark_queue,
+    session: tidemark_session,
+    key: tidemark_bytes,
+    seconds: u64,
+    commands: *const tidemark_command,
+    count: usize,
+    tag: u64,
+) -> tidemark_status {
+    // SAFETY: the caller's promise.
+    let lease = unsafe { with_chain(session, Some((key, seconds)), commands, count) };
+    start(queue, lease, Call::Chain, tag)
 }
 
 /// Starts `tidemark_transaction`, in the same way.
@@ -521,12 +553,13 @@ unsafe fn with_transaction(
 
 unsafe fn with_chain(
     session: tidemark_session,
+    name: Option<(tidemark_bytes, u64)>,
     commands: *const tidemark_command,
     count: usize,
 ) -> Checked<Lease> {
     let mut lease = lease(session.id)?;
     // SAFETY: the caller's promise.
-    lease.chain = Some(unsafe { copy_chain(commands, count) }?);
+    lease.chain = Some(unsafe { copy_chain(name, commands, count) }?);
     Ok(lease)
 }
 

@@ -165,8 +165,18 @@ impl Args for Command {
 
 /// # Safety
 /// As for [`Command::copy`].
-pub unsafe fn copy_chain(commands: *const tidemark_command, count: usize) -> Checked<Chain> {
+pub unsafe fn copy_chain(
+    name: Option<(tidemark_bytes, u64)>,
+    commands: *const tidemark_command,
+    count: usize,
+) -> Checked<Chain> {
     let mut chain = Chain::new();
+    if let Some((key, seconds)) = name {
+        let mut copy = Command::default();
+        // SAFETY: the caller's promise.
+        unsafe { copy.copy(&key, 1) }?;
+        chain = Chain::once(&copy.bytes[..], seconds);
+    }
     // SAFETY: the caller's promise.
     unsafe { read_each(commands, count, |it| chain = std::mem::take(&mut chain).then(it)) }?;
     Ok(chain)

@@ -138,6 +138,9 @@ func obey(verb, first string, rest []string) (reply any, err error) {
 		return session.Issued(), nil
 	case "trade":
 		return trade.Pay(ctx, session, rest[0], rest[1], number(rest[2]))
+	case "once":
+		keep, _ := time.ParseDuration(rest[1] + "s")
+		return session.ChainOnce(ctx, rest[0], keep, tidemark.Command{"DEBIT", rest[2], rest[4]}, tidemark.Command{"INCRBY", rest[3], rest[4]})
 	case "transact":
 		replies, err := session.Transaction(ctx, tidemark.Command{"INCR", rest[0]}, tidemark.Command{"INCR", rest[1]})
 		if err != nil {
