@@ -183,6 +183,16 @@ enum tidemark_status tidemark_chain(struct tidemark_session session,
                                     size_t count,
                                     const struct tidemark_reply **reply);
 
+// Like `tidemark_chain`, but it happens once, whichever sessions send it. Its outcome is kept in `key` for
+// so many seconds. Until then the same commands get that outcome and change nothing, and others get the
+// command error `CONFLICT`.
+enum tidemark_status tidemark_chain_once(struct tidemark_session session,
+                                         struct tidemark_bytes key,
+                                         uint64_t seconds,
+                                         const struct tidemark_command *commands,
+                                         size_t count,
+                                         const struct tidemark_reply **reply);
+
 // Runs commands whose keys share a slot as one operation, like `MULTI` and `EXEC`. The reply has each
 // command's. A command's own error is among them as a `TIDEMARK_ERROR`, and does not stop the others.
 enum tidemark_status tidemark_transaction(struct tidemark_session session,
@@ -258,6 +268,15 @@ enum tidemark_status tidemark_start_chain(struct tidemark_queue queue,
                                           const struct tidemark_command *commands,
                                           size_t count,
                                           uint64_t tag);
+
+// Starts `tidemark_chain_once`, in the same way.
+enum tidemark_status tidemark_start_chain_once(struct tidemark_queue queue,
+                                               struct tidemark_session session,
+                                               struct tidemark_bytes key,
+                                               uint64_t seconds,
+                                               const struct tidemark_command *commands,
+                                               size_t count,
+                                               uint64_t tag);
 
 // Starts `tidemark_transaction`, in the same way.
 enum tidemark_status tidemark_start_transaction(struct tidemark_queue queue,

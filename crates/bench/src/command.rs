@@ -191,8 +191,8 @@ impl Args {
         workload.validate().context("--rate or --sessions does not suit the workload")?;
         let is_for_redis = self.target.redis.is_some();
         ensure!(
-            !is_for_redis || workload.share(Action::Sale) == 0.0,
-            "a `sale` is a chain, and Redis has none"
+            !is_for_redis || workload.share(Action::Sale) + workload.share(Action::Order) == 0.0,
+            "a `sale` or an `order` is a chain, and Redis has none"
         );
         ensure!(!self.seconds.is_zero(), "--seconds must be more than 0");
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u32;
@@ -303,7 +303,8 @@ pub fn run(args: &Args, security: Security) -> Result<()> {
             let connect = |lane: usize| {
                 let router = routers.lock().expect("no holder panics")[lane].take();
                 let shards = tidemark.topology().shards();
-                TokenLink::new(router.expect("a lane connects once"), shards, lane)
+                let is_stateless = settings.workload.share(Action::Order) == 1.0;
+                TokenLink::new(router.expect("a lane connects once"), (shards, lane), is_stateless)
             };
             run::run(&tidemark, connect, &settings, controls)
         }

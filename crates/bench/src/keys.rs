@@ -101,7 +101,7 @@ impl Key {
 }
 
 pub struct Keys {
-    topology: Topology,
+    pub topology: Topology,
     /// For each realm, one tag for each of its slots. Empty if there is only one realm.
     tags: Vec<Vec<u32>>,
 }

@@ -1,7 +1,8 @@
 //! The operations that actions are made of, and their commands.
 
 use itoa::Buffer;
-use tidemark_command::chain;
+use tidemark_command::chain::{self, Name};
+use tidemark_command::{Database, encode_command};
 use tidemark_dpr::{ShardId, Time};
 
 use crate::keys::Kind;
@@ -15,6 +16,7 @@ use crate::world::{GOODS, World};
 pub const TOP: usize = 10;
 pub const MATCH: usize = 10;
 const MAX_TRADE: u32 = 20;
+const ORDER_SECONDS: &[u8] = b"60";
 /// A sale is the longest.
 const MAX_BYTES_BESIDE_STATE: usize = 320;
 
@@ -35,6 +37,12 @@ pub enum Operation {
     },
     /// A chain, by which the player buys from `other`. The price decides the goods.
     Sale {
+        amount: u8,
+        other: u32,
+        since: Balance,
+    },
+    /// A `CHAIN ONCE` with a new name, by which the player pays `other`.
+    Order {
         amount: u8,
         other: u32,
         since: Balance,
@@ -81,7 +89,13 @@ impl Operation {
         use Operation::*;
         matches!(
             self,
-            Debit { .. } | Credit { .. } | Sale { .. } | Peek { .. } | Top | Match { .. }
+            Debit { .. }
+                | Credit { .. }
+                | Sale { .. }
+                | Order { .. }
+                | Peek { .. }
+                | Top
+                | Match { .. }
         )
     }
 
@@ -98,6 +112,10 @@ impl Operation {
             Action::Sale => {
                 let amount = 1 + rng.below(MAX_TRADE) as u8;
                 Operation::Sale { amount, other: other(), since: Balance::default() }
+            }
+            Action::Order => {
+                let amount = 1 + rng.below(MAX_TRADE) as u8;
+                Operation::Order { amount, other: other(), since: Balance::default() }
             }
             Action::ReadState => Operation::ReadState,
             Action::WriteState => Operation::WriteState { serial: 0 },
@@ -123,6 +141,9 @@ pub struct Encoder<'a> {
     world: &'a World,
     debit: Piece,
     buffer: Box<[u8]>,
+    order: Vec<u8>,
+    /// It starts at random, since an earlier run with the same seed may have left its names.
+    order_number: u64,
 }
 
 /// What a command begins with: how many words it has, and the first of them.
@@ -138,7 +159,7 @@ impl<'a> Encoder<'a> {
     pub fn new(world: &'a World, has_debit: bool) -> Encoder<'a> {
         let debit = head(3, if has_debit { "DEBIT" } else { "DECRBY" });
         let buffer = vec![0; MAX_BYTES_BESIDE_STATE + world.workload.world.state_bytes[1]].into();
-        Encoder { world, debit, buffer }
+        Encoder { world, debit, buffer, order: Vec::new(), order_number: rand::random() }
     }
 
     /// `board` gives the one that `me` belongs to.
@@ -152,13 +173,15 @@ impl<'a> Encoder<'a> {
         use Operation::*;
         if let Sale { amount, other, .. } = operation {
             return self.encode_sale(me, other, amount, board());
+        } else if let Order { amount, other, .. } = operation {
+            return self.encode_order(me, other, amount);
         }
         let (world, mut out) = (self.world, Writer::new(&mut self.buffer));
         let ttl_s = world.workload.world.state_ttl_s;
         let (head, kind, number) = match operation {
             Debit { .. } => (self.debit, Kind::Gold, me),
             Credit { other, .. } => (const { head(3, "INCRBY") }, Kind::Gold, other),
-            Sale { .. } => unreachable!("it was encoded above"),
+            Sale { .. } | Order { .. } => unreachable!("it was encoded above"),
             Score { .. } => (const { head(4, "ZINCRBY") }, Kind::Board, board()),
             ReadState => (const { head(2, "GET") }, Kind::State, me),
             WriteState { .. } if ttl_s > 0 => (const { head(5, "SET") }, Kind::State, me),
@@ -180,7 +203,7 @@ impl<'a> Encoder<'a> {
                 put_number(&mut out, amount.into());
                 put_number(&mut out, me);
             }
-            ReadState | Peek { .. } | Inventory | Sale { .. } => {}
+            ReadState | Peek { .. } | Inventory | Sale { .. } | Order { .. } => {}
             WriteState { serial } => {
                 world.states.put(me, Write::own(me, serial), &mut out);
                 if ttl_s > 0 {
@@ -228,6 +251,19 @@ impl<'a> Encoder<'a> {
         step(const { head(4, "HINCRBY") }, Kind::Stall, me, &[goods, one]);
         step(const { head(4, "ZINCRBY") }, Kind::Board, board, &[price, Piece::decimal(me)]);
         (home, out.finish())
+    }
+
+    #[inline(never)]
+    fn encode_order(&mut self, me: u32, payee: u32, amount: u8) -> (ShardId, &[u8]) {
+        self.order_number = self.order_number.wrapping_add(1);
+        let name = [b"bench:", text(&mut Buffer::new(), self.order_number)].concat();
+        chain::PREFIX[..].clone_into(&mut self.order);
+        Name::encode(&mut self.order, Database::SHARDED, &name, ORDER_SECONDS);
+        for (verb, player) in [(&b"DEBIT"[..], me), (b"INCRBY", payee)] {
+            let key = self.world.key(Kind::Gold, player);
+            encode_command(&mut self.order, &[verb, key.bytes(), text(&mut Buffer::new(), amount)]);
+        }
+        (self.world.shard_of(&name), &self.order)
     }
 }
 

@@ -91,6 +91,7 @@ pub enum Action {
     Matchmake,
     Purchase,
     Sale,
+    Order,
 }
 
 impl Default for Workload {

@@ -121,6 +121,10 @@ impl World {
         self.keys.key(kind, number, self.realm_of(kind, number))
     }
 
+    pub fn shard_of(&self, key: &[u8]) -> ShardId {
+        self.keys.topology.shard_of(key)
+    }
+
     /// Appends a key's name, and gives its shard.
     #[inline(always)]
     pub fn write_key(&self, kind: Kind, number: u32, out: &mut Writer) -> ShardId {

@@ -183,7 +183,7 @@ fn every_answer_is_right_through_those_deaths_with_tokens() {
 #[test]
 fn every_answer_is_right_through_those_deaths_with_tokens_sent_straight_to_the_workers() {
     run_through_deaths_on(
-        &format!("{WORKLOAD}\nsale = 5"),
+        &format!("{WORKLOAD}\nsale = 5\norder = 5"),
         "--seconds 15 --threads 2 --client cluster --couriers 1",
     );
 }
@@ -210,7 +210,7 @@ fn gold_and_goods_are_conserved_through_those_deaths_when_sales_are_chains() {
     std::thread::scope(|scope| {
         for client in ["reactor", "async", "resp"] {
             let flags = format!("--seconds 15 --threads 2 --client {client}");
-            scope.spawn(move || run_through_deaths_on(&format!("{WORKLOAD}\nsale = 10"), &flags));
+            scope.spawn(move || run_through_deaths_on(&format!("{WORKLOAD}\nsale = 10\norder = 10"), &flags));
         }
     });
 }

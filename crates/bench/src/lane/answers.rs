@@ -126,7 +126,7 @@ impl<L: Link<Job>> Lane<'_, '_, L> {
             tally.debits += 1;
             tally.debits_worked += u64::from(verdict.next.is_some());
         }
-        if let Operation::Sale { .. } = operation {
+        if let Operation::Sale { .. } | Operation::Order { .. } = operation {
             tally.debits += 1;
             tally.debits_worked += u64::from(!model::is_error(replies));
         }

@@ -73,6 +73,9 @@ impl Model<'_> {
             Operation::Sale { amount, other, since } => {
                 self.sale(me, (other, amount), since, reply, answer)
             }
+            Operation::Order { amount, other, since } => {
+                self.order(me, (other, amount), since, reply, worldline)
+            }
             Operation::ReadState => self.is_own_state(me, reply, answer),
             Operation::WriteState { serial } => {
                 effect = Some(self.write_state(me, serial, answer));
@@ -366,6 +369,7 @@ fn rule(operation: Operation) -> &'static str {
             "a balance must have every trade answered, and none not yet sent"
         }
         Operation::Sale { .. } => "a sale must have five possible replies, or a reason to fail",
+        Operation::Order { .. } => "an order must have two possible balances, or a reason to fail",
         Operation::Score { .. } => "a score must be the sum of the player's trades",
         Operation::ReadState => "a state must be the player's last write, a poke, or duly expired",
         Operation::WriteState { .. } | Operation::Poke { .. } => "a SET must answer OK",

@@ -247,7 +247,8 @@ impl<'a> Model<'a> {
         match operation {
             Operation::Debit { other, .. }
             | Operation::Credit { other, .. }
-            | Operation::Sale { other, .. } => {
+            | Operation::Sale { other, .. }
+            | Operation::Order { other, .. } => {
                 prefetch(self.own(me));
                 self.roster.get(other).map(prefetch_to_write);
             }
@@ -280,6 +281,9 @@ impl<'a> Model<'a> {
             }
             Operation::Sale { amount, other, since } => {
                 *since = self.announce_sale(me, *other, *amount)
+            }
+            Operation::Order { amount, other, since } => {
+                *since = self.announce_payment(me, *other, *amount)
             }
             Operation::Score { amount } => {
                 let score = player.score();

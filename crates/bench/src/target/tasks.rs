@@ -9,7 +9,7 @@ use tidemark_client::{
     Answer, Args, Chain, Client, Config, Error, Failure, Options, Replies, Session,
 };
 use tidemark_command::chain::{self, Step};
-use tidemark_command::words_of;
+use tidemark_command::{parse_int, words_of};
 use tidemark_dpr::ShardId;
 
 use super::executor::Executor;
@@ -49,9 +49,11 @@ impl Args for Encoded {
 }
 
 async fn send_chain(session: &mut Session, request: &[u8]) -> Result<Replies, Error> {
-    let steps = chain::Chain::parse(request).expect("the generator's own chain").steps();
+    let parsed = chain::Chain::parse(request).expect("the generator's own chain");
+    let once = |name: chain::Name| Some(Chain::once(name.key(), parse_int(name.seconds())? as u64));
+    let start = parsed.name().and_then(once).unwrap_or_default();
     let add = |chain: Chain, step: Step| chain.then(Encoded(step.command.as_bytes().into()));
-    session.chain_encoded(&steps.fold(Chain::new(), add)).await
+    session.chain_encoded(&parsed.steps().fold(start, add)).await
 }
 
 async fn call<T>(mut tracked: Tracked<Session>, command: Encoded, tag: T) -> (Done<T>, Encoded) {

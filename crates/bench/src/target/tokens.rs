@@ -3,6 +3,7 @@
 //!
 //! A thread pipelines all its sessions' commands on one connection to each server. Whatever has to
 //! wait for a commit goes on a second: chains, waits, retries and acknowledgements.
+//! A workload of nothing but orders sends them with no token, as a stateless service would.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -42,6 +43,8 @@ type Session = Tracked<Token>;
 enum Verb {
     Do,
     Retry,
+    /// A `CHAIN ONCE` with no token.
+    Order,
     Wait,
     Ack(Box<Rollback>),
 }
@@ -68,6 +71,7 @@ pub struct TokenLink<T> {
     slots: Vec<u16>,
     /// Any server can answer a wait. This link asks the one that has this slot.
     home: u16,
+    is_stateless: bool,
     control: Control,
     fresh_tokens: Vec<Token>,
     /// The next batch has been asked for on `control`, so that nobody need wait for it.
@@ -129,7 +133,11 @@ pub fn router<T>(
 
 impl<T> TokenLink<T> {
     /// The `lane`th link to a cluster of `shards`.
-    pub fn new(router: Router<Call<T>>, shards: usize, lane: usize) -> Result<TokenLink<T>> {
+    pub fn new(
+        router: Router<Call<T>>,
+        (shards, lane): (usize, usize),
+        is_stateless: bool,
+    ) -> Result<TokenLink<T>> {
         let slots: Vec<_> = (0..shards).map(|it| (it * SLOTS).div_ceil(shards) as u16).collect();
         let mut link = TokenLink {
             home: slots[lane * shards / router.servers() % shards],
@@ -138,6 +146,7 @@ impl<T> TokenLink<T> {
                 turn: lane,
                 connection: None,
             },
+            is_stateless,
             fresh_tokens: Vec::new(),
             is_batch_owed: false,
             worldline: WorldLine::default(),
@@ -205,7 +214,15 @@ impl<T> TokenLink<T> {
 #[inline(always)]
 fn settle<T>(call: &mut Call<T>, reply: &[u8]) -> Option<Result<Answer, Failure>> {
     let (mut reply, (history, newest)) = (Reader::new(reply), call.session.parts());
+    let whole = reply.rest();
     Some(match (&call.verb, reply.next().ok()?) {
+        (Verb::Order, Item::Error(error)) if error.starts_with("OOM") => Err(Failure::OutOfMemory),
+        (Verb::Order, Item::Error(error)) if is_for_now(error) => return None,
+        (Verb::Order, _) => {
+            history.issued += 1;
+            history.committed = history.issued;
+            Ok(Answer { at: None, replies: Replies::from_slice(whole) })
+        }
         (Verb::Do | Verb::Retry, Item::Array(2)) => {
             let Item::Bulk(token) = reply.next().ok()? else { return None };
             newest.clear();
@@ -246,8 +263,7 @@ fn follow_up<T>(
             return Ok((call, slot, next));
         }
         Some(Item::Error(error)) => {
-            let is_for_now = ["INDOUBT", "TRYAGAIN", "CLUSTERDOWN"].map(|it| error.starts_with(it));
-            ensure!(is_for_now.contains(&true), "the cluster answered {error}");
+            ensure!(is_for_now(error), "the cluster answered {error}");
         }
         Some(Item::Int(_)) if matches!(call.verb, Verb::Wait) => {}
         Some(reply) => bail!("the cluster answered {reply:?}"),
@@ -261,6 +277,10 @@ fn follow_up<T>(
         next.extend_from_slice(request);
     }
     Ok((call, slot, next))
+}
+
+fn is_for_now(error: &str) -> bool {
+    ["INDOUBT", "TRYAGAIN", "CLUSTERDOWN"].iter().any(|it| error.starts_with(it))
 }
 
 fn parse_rollback(error: &str) -> Option<Rollback> {
@@ -286,7 +306,8 @@ impl<T> Link<T> for TokenLink<T> {
 
     #[inline]
     fn submit(&mut self, session: Session, shard: ShardId, command: &[u8], _: u32, tag: T) {
-        let (to, call) = (self.slots[shard.index()], Call { session, tag, verb: Verb::Do });
+        let verb = if self.is_stateless { Verb::Order } else { Verb::Do };
+        let (to, call) = (self.slots[shard.index()], Call { session, tag, verb });
         let is_chain = command.starts_with(&chain::PREFIX);
         let queue = if is_chain { Queue::Waits } else { Queue::Commands };
         self.router.send((to, queue), call, |call, out| {
@@ -294,7 +315,9 @@ impl<T> Link<T> for TokenLink<T> {
             history.worldline = self.worldline;
             history.prefetch();
             if is_chain {
-                return resp::write_chain(&[b"SESSION", b"DO", token], command, out);
+                let head: &[&[u8]] =
+                    if self.is_stateless { &[] } else { &[b"SESSION", b"DO", token] };
+                return resp::write_chain(head, command, out);
             }
             let (command, _) = Command::parse(command).expect("the generator's own command");
             resp::write_header(4 + command.args().len(), out);
@@ -305,6 +328,9 @@ impl<T> Link<T> for TokenLink<T> {
     }
 
     fn wait_committed(&mut self, session: Session, tag: T) {
+        if self.is_stateless {
+            return self.done.push_back(Completion { session, tag, result: Ok(Answer::default()) });
+        }
         let call = Call { session, tag, verb: Verb::Wait };
         self.router.send((self.home, Queue::Waits), call, |call, out| {
             resp::write_words(&[b"SESSION", b"WAIT", WAIT_MS, &call.session.parts().1], out);
