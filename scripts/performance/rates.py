@@ -97,6 +97,15 @@ def workloads(*names):
             show(name, rig.bench(cluster, name, seconds=20))
 
 
+def orders(seconds=8):
+    """[SECONDS]  CHAIN ONCE with two copies and no tokens: at its rate, at its peak, and on one connection"""
+    for client, rate, threads in ("cluster", 0.3, 0), ("resp", 0.3, 0), ("cluster", 0, 0), ("resp", 0.02, 1), ("resp", 0, 1):
+        flags = ["--client", client, *(["--threads", threads] if threads else [])]
+        with rig.tidemark(*rig.shape(2)) as cluster:
+            report = rig.bench(cluster, "orders", rate=rate * MILLION, seconds=seconds, flags=flags)
+        show(f"{client} {offered(rate)}{' on one connection' * threads}", report)
+
+
 def overload(rate=30):
     """[MILLIONS]  far more than can be served: the rate and the memory, in fifths of the run"""
     with rig.tidemark() as cluster:

@@ -210,7 +210,9 @@ fn gold_and_goods_are_conserved_through_those_deaths_when_sales_are_chains() {
     std::thread::scope(|scope| {
         for client in ["reactor", "async", "resp"] {
             let flags = format!("--seconds 15 --threads 2 --client {client}");
-            scope.spawn(move || run_through_deaths_on(&format!("{WORKLOAD}\nsale = 10\norder = 10"), &flags));
+            scope.spawn(move || {
+                run_through_deaths_on(&format!("{WORKLOAD}\nsale = 10\norder = 10"), &flags)
+            });
         }
     });
 }

@@ -12,7 +12,7 @@
 //! | `MULTI`, `WATCH`, `CHAIN`, scripts | `transactions`, `watch`, `chain`, `scripts` | As one data command, but see `chain` for `CHAIN ONCE` |
 //! | The rest | `local`, `access`, `clients`, `kill`, `info`, `latency`, `monitor`, `settings`, `pubsub`, `cluster` | Here |
 //!
-//! One kind never overtakes another. A handler writes a reply, or gives the command an entry in the
+//! One kind never overtakes another, but for that. A handler writes a reply, or gives the command an entry in the
 //! [`Queue`], or says why it is [`NotStarted`]. At a worker's own port, `direct` runs the simplest at once.
 
 mod access;

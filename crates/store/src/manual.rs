@@ -12,7 +12,8 @@ const PREAMBLE: &str = "\
 These are the commands that a shard executes. Unless a row says otherwise, each is one operation of its
 session, and its replies and error texts are those of Redis 7.0. Newer commands and options are as
 in Valkey 9.1, and so are scores, which have the fewest digits that read back as the same number.
-Tests compare with both on random sequences. The `SESSION` commands are in [the contract](contract.md). Commands about the
+Tests compare with both on random sequences. The `SESSION` commands, [`CHAIN`](contract.md#chains) and
+[`CHAIN ONCE key seconds`](contract.md#a-trade-happens-once) are in [the contract](contract.md). Commands about the
 connection, such as `HELLO`, `AUTH` and `MULTI`, are answered by the gateway.
 
 For all of them:

@@ -30,6 +30,7 @@ mod logs;
 mod long_turns;
 mod memory;
 mod mirrors;
+mod names;
 mod scripts;
 mod simple_steps;
 #[expect(clippy::disallowed_types, reason = "a tail outlives its process in a real file")]
@@ -171,6 +172,10 @@ impl Rig {
         let line =
             line.strip_prefix("chain ").inspect(|_| commands.extend(chain::PREFIX)).unwrap_or(line);
         for line in line.split(';') {
+            if let Some(key) = line.strip_prefix("once ") {
+                chain::Name::encode(&mut commands, Default::default(), key.as_bytes(), b"600");
+                continue;
+            }
             encode_command(&mut commands, &line.split(' ').map(str::as_bytes).collect::<Vec<_>>());
         }
         let made_in = self.made_in.unwrap_or(self.view.frontier.worldline);

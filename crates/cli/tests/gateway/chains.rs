@@ -145,14 +145,14 @@ pub fn three_patient_nodes() -> String {
 }
 
 /// Sends a chain, and pauses the worker of `{a}` between its check and its first step. The worker of
-/// `{c}` holds up the checks meanwhile.
-pub fn stop_midway(cluster: &Cluster, chain: &str) -> Raw {
+/// node `gate` holds up the checks meanwhile.
+pub fn stop_midway(cluster: &Cluster, chain: &str, gate: u16) -> Raw {
     let [mut raw, mut observer] = [0, 0].map(|node| Raw::on(cluster, node, Durable));
     eventually("a chain to be stopped midway", || {
         if !raw.call(STOCK).starts_with("+OK") {
             return false;
         }
-        let [gate, last] = [1, 2].map(|node| pid(cluster, "worker", node));
+        let [gate, last] = [gate, 2].map(|node| pid(cluster, "worker", node));
         pause(gate);
         raw.send(chain);
         sleep(Duration::from_millis(400));
@@ -182,7 +182,7 @@ fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
     let commands = format!(
         "DEBIT {{b}}gold 30; SET {{b}}inv x; INCR {{c}}n; INCR {{a}}n; RPUSH {{a}}notes {{a}}{note}"
     );
-    let mut raw = stop_midway(&cluster, &whole(&commands));
+    let mut raw = stop_midway(&cluster, &whole(&commands), 1);
     std::fs::remove_dir_all(cluster.dir().join("node-2/shard-2")).unwrap();
     signal(pid(&cluster, "worker", 2), Signal::KILL);
     eventually("the shard to be called lost", || {
@@ -217,7 +217,7 @@ fn a_chain_that_a_fault_leaves_in_part_is_told_and_counted_and_logged_whole() {
 fn the_cluster_ends_a_chain_whose_gateway_and_workers_have_died() {
     let flags = three_patient_nodes();
     let mut cluster = Cluster::up(&flags);
-    let _caller = stop_midway(&cluster, &whole(&format!("{TRADE}; INCR {{c}}n")));
+    let _caller = stop_midway(&cluster, &whole(&format!("{TRADE}; INCR {{c}}n")), 1);
     eventually("the chain to age", || counts(&cluster)["oldest_ms"].as_u64() > Some(100));
     assert_eq!(counts(&cluster)["unfinished"], 1);
 

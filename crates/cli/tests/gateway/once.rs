@@ -108,7 +108,7 @@ fn it_is_an_operation_only_of_a_token_or_a_session_that_has_begun() {
 fn an_open_chain_keeps_its_name_through_a_deletion_and_holds_up_no_other_command() {
     let cluster = Cluster::up(&three_patient_nodes());
     let chain = once("{b}order 600", &format!("{TRADE}; INCR {{c}}n"));
-    let mut first = stop_midway(&cluster, &chain);
+    let mut first = stop_midway(&cluster, &chain, 1);
     let mut observer = Raw::on(&cluster, 0, Fast);
     observer.call("DEL {b}order");
     let mut repeats = Port::ALL.map(|port| Raw::on(&cluster, 0, port));
@@ -154,4 +154,28 @@ fn a_repeat_is_answered_at_the_memory_limit_and_oom_leaves_no_key() {
     for chain in [&at_home, &at_step] {
         eventually("room", || raw.call(chain) == "[+OK]");
     }
+}
+
+#[test]
+fn a_restore_and_a_restart_finish_a_chain_that_has_a_step_on_any_shard_and_write_its_key() {
+    let flags = three_patient_nodes();
+    let (mut cluster, restored) = (Cluster::up(&flags), Cluster::up("--shards 2"));
+    let [midway, unbegun] = ["{c}midway 600", "{c}unbegun 600"]
+        .map(|name| once(name, "DEBIT {b}gold 30; INCRBY {a}gold 30"));
+    let mut caller = stop_midway(&cluster, &midway, 0);
+    caller.send(&unbegun);
+    eventually("both to be open", || counts(&cluster)["unfinished"] == 2);
+    Raw::on(&cluster, 0, Durable).call("SET {c}committed yes");
+    let backup = cluster.scratch().join("backup");
+    assert!(cluster.command("backup --without 2").arg(&backup).output().unwrap().status.success());
+    assert!(restored.command("restore").arg(&backup).output().unwrap().status.success());
+    let mut raw = Raw::on(&restored, 0, Durable);
+    assert_eq!(raw.call("EXISTS {c}midway; EXISTS {c}unbegun"), ":1; :0");
+    assert_eq!(raw.call(&format!("{midway}; {unbegun}")), "[:70 :30]; [:40 :60]");
+
+    cluster.crash();
+    cluster.start(&flags);
+    let mut raw = Raw::on(&cluster, 1, Durable);
+    raw.call(&format!("{midway}; {unbegun}"));
+    assert_eq!(raw.call("GET {b}gold; GET {a}gold"), "40; 60");
 }

@@ -161,7 +161,7 @@ fn read_line(line: &str) -> Option<Item<'_>> {
 mod tests {
     use super::*;
     use crate::Reply;
-    use crate::chain::{Chain, PREFIX};
+    use crate::chain::{Chain, Course, PREFIX};
 
     fn request(seconds: &str, steps: &[&str]) -> Vec<u8> {
         let mut out = PREFIX.to_vec();
@@ -214,6 +214,17 @@ mod tests {
         for rest in ["", "\n", "\n:1", "\n*2\n:1", "\n*1\n:1\n:1", "\n*1\n*0", "\n-a\rb", "\né"] {
             let damaged = [head, rest.as_bytes()].concat();
             assert_eq!(repeat(&["INCR a"], &damaged), Reply::Error(CONFLICT.into()), "{rest:?}");
+        }
+    }
+
+    #[test]
+    fn a_record_keeps_its_form_with_a_name_and_without() {
+        let named = b"\0\xC1\x04\x05setex\x05order\x0260\0\x02\x04INCR\x01a";
+        assert_eq!(Chain::parse(&request("60", &["INCR a"])).unwrap().as_bytes(), named);
+        for (record, key) in [(&named[..], Some(&b"order"[..])), (b"\0\x03\x02\x04INCR\x01a", None)]
+        {
+            let course = Course::new(record.into());
+            assert_eq!((course.name().map(Name::key), course.steps().count()), (key, 1));
         }
     }
 

@@ -16,7 +16,11 @@ pub const REDIS_VERSION: &str = "7.0.0";
 /// Name, arity and summary, as `COMMAND` gives them.
 const OWN: &[(&str, i32, &str)] = &[
     ("session", -2, "Runs a command in a session, or asks what the session has committed"),
-    ("chain", -4, "Runs writes on any slots, all or none. Each follows its count of words"),
+    (
+        "chain",
+        -4,
+        "Runs writes on any slots, all or none. Each follows its count of words. After ONCE key seconds, a repeat gets the first outcome",
+    ),
     ("multi", -1, "Starts a transaction on one slot"),
     ("exec", 1, "Runs the transaction as one operation"),
     ("discard", 1, "Drops the transaction"),

@@ -204,7 +204,7 @@ fn chains_share_a_purse_but_not_with_one_that_would_spoil_it_and_that_one_does_n
 
 impl Bank {
     /// Commits all that has run. A rollback keeps it.
-    fn commit(&mut self) {
+    pub fn commit(&mut self) {
         let open = ShardId::all(3).map(|id| self.shard(id).versions.open()).max().unwrap();
         for id in ShardId::all(3) {
             self.shard(id).advance_to(open.next(), Time(0));
@@ -213,7 +213,7 @@ impl Bank {
         self.rig.announce();
     }
 
-    fn place(&mut self, id: ShardId, owner: NodeId, phase: Phase) {
+    pub fn place(&mut self, id: ShardId, owner: NodeId, phase: Phase) {
         let placement = &mut self.rig.view.layout.shards[id.index()];
         if placement.owner != owner {
             placement.epoch.0 += 1;
@@ -231,7 +231,7 @@ impl Bank {
     }
 
     /// The shard goes to another node and comes back, so that only its log is left to load it from.
-    fn move_away_and_back(&mut self, id: ShardId) {
+    pub fn move_away_and_back(&mut self, id: ShardId) {
         let open = self.shard(id).versions.open();
         self.shard(id).advance_to(open.next(), Time(0));
         self.do_disk_work();
