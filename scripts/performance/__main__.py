@@ -14,6 +14,7 @@ import re
 import sys
 from pathlib import Path
 
+import archive
 import cluster
 import commands
 import features
@@ -64,7 +65,7 @@ OTHERS = [
     *(libraries.client, libraries.programs, libraries.python_and_typescript, features.features),
 ]
 PARTS = [machine, rates.sweep, rates.redis, rates.echo, rates.baseline, rates.peaks, rates.without, *OTHERS]
-PARTS += [commands.commands, recovery.stall, training.train, draw, everything]
+PARTS += [archive.archive, commands.commands, recovery.stall, training.train, draw, everything]
 
 
 def parse(word):

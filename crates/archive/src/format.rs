@@ -186,10 +186,9 @@ impl Entry {
 }
 
 impl ArchivedCut {
-    /// Each object that it names, perhaps several times.
-    pub fn objects(&self) -> impl Iterator<Item = ObjectId> {
+    pub fn extents(&self) -> impl Iterator<Item = &Extent> {
         let chunks = self.snapshots.iter().flat_map(|snapshot| &snapshot.chunks);
-        self.runs.iter().map(|run| &run.extent).chain(chunks).map(|extent| extent.object)
+        self.runs.iter().map(|run| &run.extent).chain(chunks)
     }
 }
 
@@ -206,6 +205,11 @@ pub struct Object {
 impl Object {
     pub fn new(id: ObjectId) -> Object {
         Object { id, bytes: header(OBJECT_MAGIC) }
+    }
+
+    /// Makes room for so much more, so that it is not copied as it grows.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.bytes.reserve(bytes);
     }
 
     pub fn id(&self) -> ObjectId {

@@ -106,6 +106,26 @@ fn blocks_that_wait_for_the_archive_outlast_compactions_moves_and_a_crash() {
 }
 
 #[test]
+fn a_shard_whose_log_is_cut_many_times_a_second_gets_its_snapshots() {
+    let mut cluster = Cluster::up(&format!("--shards {SHARDS} --workers 1"));
+    churn(&cluster, 1);
+    cluster.stop();
+    let cluster = up(cluster, "");
+    let snapshots = || {
+        let entries = entries(&archive(&cluster));
+        let listed = entries.iter().filter_map(Entry::cut).flat_map(|it| &it.snapshots);
+        listed.filter(|it| it.shard.index() == 0).count()
+    };
+    let (mut client, value) = (cluster.connect(), "x".repeat(256 << 10));
+    eventually("a second and a third snapshot", || {
+        (0..4)
+            .for_each(|_| client.call(&format!("SET {{{}}} {value}", key_on(0, SHARDS))).unwrap());
+        snapshots() >= 3
+    });
+    assert_eq!(gaps(&cluster), 0);
+}
+
+#[test]
 fn a_clean_stop_archives_its_last_commit() {
     let mut cluster = up(Cluster::stopped(), "--workers 2");
     cluster.connect().count(SHARDS);

@@ -3,58 +3,24 @@
 //! It walks backward from a committed position, as a recovery does, so it never gives a block that
 //! was undone or is a sibling of the right one. It writes nothing and syncs nothing, and reads only
 //! what has been added to a file since it last looked.
-//!
-//! With an archive, a segment that a copy removes is moved to [`UNARCHIVED_DIR`]. It is found there too.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use tidemark_dpr::{ClusterId, Incarnation, Position, ShardId};
+use tidemark_dpr::{ClusterId, Position, ShardId};
 use tidemark_proto::copy::Payload;
 
 use crate::format::{FileKind, FileName, Footprint, Identity, Kind, Record, Salt};
-use crate::fs::{ReadMeter, Stat, Volume};
+use crate::fs::{ReadMeter, Volume};
 use crate::records::Records;
-use crate::replica::{Replay, Replica};
-use crate::shared_log::{SHARED_LOG_DIR, SharedLogDir, SharedLogId, SharedLogLimits};
+use crate::shared_log::{SHARED_LOG_DIR, SharedLogId};
+use crate::unarchived::Listed;
 
-pub const UNARCHIVED_DIR: &str = "unarchived";
 /// Blocks that a search comes across are kept up to this much, so that they are read only once.
 const MAX_KEPT_BYTES: u64 = 64 << 20;
 /// A shard that has not been asked for in so many rounds is forgotten.
 const MAX_IDLE_ROUNDS: u64 = 30;
-
-/// The name in [`UNARCHIVED_DIR`] for one of a shard's files, or `None` if it is not a segment. A
-/// copy that is made again uses its numbers again, so the name has the inode too.
-pub fn unarchived_name(shard: ShardId, name: &str, inode: u64) -> Option<String> {
-    let is_segment = FileName::parse(name)?.kind == FileKind::Segment;
-    is_segment.then(|| format!("{shard}-{inode}-{name}"))
-}
-
-/// The shard of a file in [`UNARCHIVED_DIR`].
-pub fn unarchived_shard(name: &str) -> Option<ShardId> {
-    Some(parse_unarchived(name)?.0)
-}
-
-fn parse_unarchived(name: &str) -> Option<(ShardId, FileName)> {
-    let (shard, rest) = name.split_once('-')?;
-    Some((ShardId(shard.parse().ok()?), FileName::parse(rest.split_once('-')?.1)?))
-}
-
-/// Opens all that leads to a committed position, from the newest snapshot that does.
-pub fn open_committed(
-    volume: &Arc<dyn Volume>,
-    cluster: ClusterId,
-    shard: ShardId,
-    position: Position,
-) -> Option<Replay> {
-    let reader = SharedLogId { cluster, worker: 0, incarnation: Incarnation(0) };
-    let shared = SharedLogDir::new(volume.clone(), reader, SharedLogLimits::default());
-    let mut replica = Replica::new(volume.shard(shard), cluster, shard).with_shared_log_dir(shared);
-    replica.survey_beside_writer().ok()?;
-    replica.open_replay(None, position)
-}
 
 pub struct BlockFinder {
     volume: Arc<dyn Volume>,
@@ -62,6 +28,8 @@ pub struct BlockFinder {
     meter: ReadMeter,
     round: u64,
     shards: BTreeMap<ShardId, Segments>,
+    /// The node's [unarchived](crate::unarchived) files, as last listed.
+    moved: BTreeMap<ShardId, Vec<Listed>>,
     /// Their blocks are small and soon filed, so they are kept in memory, by shard and end.
     shared_logs: BTreeMap<String, (Cursor, StagedBlocks)>,
 }
@@ -76,11 +44,8 @@ struct Segments {
     used_in_round: u64,
 }
 
-#[derive(Default)]
 struct Segment {
-    /// Its name in [`UNARCHIVED_DIR`], if it is there.
-    unarchived: Option<String>,
-    size: u64,
+    file: Listed,
     cursor: Cursor,
     /// Where its first block begins in the log.
     first_offset: Option<u64>,
@@ -122,8 +87,8 @@ impl Search {
 impl BlockFinder {
     /// Does no I/O.
     pub fn new(volume: Arc<dyn Volume>, cluster: ClusterId, meter: ReadMeter) -> BlockFinder {
-        let (shards, shared_logs) = Default::default();
-        BlockFinder { volume, cluster, meter, round: 0, shards, shared_logs }
+        let (shards, moved, shared_logs) = Default::default();
+        BlockFinder { volume, cluster, meter, round: 0, shards, moved, shared_logs }
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -135,6 +100,7 @@ impl BlockFinder {
     pub fn begin_round(&mut self) {
         self.round += 1;
         self.shards.retain(|_, it| it.used_in_round + MAX_IDLE_ROUNDS > self.round);
+        self.moved = Listed::moved(&*self.volume).unwrap_or_default();
         let mut fs = self.volume.dir(SHARED_LOG_DIR);
         let mut known = std::mem::take(&mut self.shared_logs);
         for (name, stat) in fs.list().unwrap_or_default() {
@@ -170,11 +136,15 @@ impl BlockFinder {
         let (path, kept) = Default::default();
         let mut search = Search { shard, from, at: to, path, kept, kept_bytes: 0 };
         self.shards.entry(shard).or_default().used_in_round = self.round;
-        self.walk(&mut search);
-        if search.path.iter().any(|it| matches!(it.1, Place::InSegment(..))) || !search.is_over() {
-            self.list_segments(shard)?;
-            (search.at, search.path) = (to, Vec::new());
-            self.search_segments(&mut search);
+        // A shard that logs little has it all in a shared log.
+        self.walk(&mut search, false);
+        if !search.is_over() {
+            let in_copy = Vec::from_iter(Listed::in_copy(&self.volume.shard(shard).list()?));
+            self.search_segments(&mut search, &in_copy);
+            if !search.is_over() {
+                self.moved = Listed::moved(&*self.volume)?;
+                self.search_segments(&mut search, &in_copy);
+            }
         }
         let mut open: Option<(SegmentId, Records)> = None;
         for (prev, place) in search.path.into_iter().rev() {
@@ -208,34 +178,28 @@ impl BlockFinder {
         Footprint { snapshot_bytes, log_bytes, omitted_bytes: 0 }
     }
 
-    /// A file only ever moves from the first of these directories to the second.
-    fn list_segments(&mut self, shard: ShardId) -> io::Result<()> {
-        let mut listed: Vec<(FileName, Stat, Option<String>)> = Vec::new();
-        for (name, stat) in self.volume.shard(shard).list()? {
-            let name = FileName::parse(&name).filter(|it| it.kind == FileKind::Segment);
-            listed.extend(name.map(|it| (it, stat, None)));
-        }
-        for (name, stat) in self.volume.dir(UNARCHIVED_DIR).list()? {
-            let own = parse_unarchived(&name).filter(|(of, _)| *of == shard);
-            listed.extend(own.map(|(_, it)| (it, stat, Some(name))));
-        }
+    fn note_segments(&mut self, shard: ShardId, in_copy: &[Listed]) {
         let files = &mut self.shards.entry(shard).or_default().files;
         let mut known = std::mem::take(files);
-        for (name, Stat { size, stamp }, unarchived) in listed {
-            let id = (name, stamp.inode);
-            let old = known.remove(&id).or_else(|| files.remove(&id)).filter(|it| it.size <= size);
-            files.insert(id, Segment { unarchived, size, ..old.unwrap_or_default() });
+        let listed = in_copy.iter().chain(self.moved.get(&shard).into_iter().flatten());
+        for &file in listed.filter(|it| it.name.kind == FileKind::Segment) {
+            let id = (file.name, file.inode);
+            let old = known.remove(&id).or_else(|| files.remove(&id));
+            let (cursor, first_offset, blocks) = Default::default();
+            let old = old.filter(|it| it.file.stat.size <= file.stat.size);
+            let segment = old.unwrap_or(Segment { file, cursor, first_offset, blocks });
+            files.insert(id, Segment { file, ..segment });
         }
-        Ok(())
     }
 
     /// Reads segments, the newest first, until the search is over. One that begins too late in the log
     /// is left to the last, since only a rollback would have put an earlier block in it.
-    fn search_segments(&mut self, search: &mut Search) {
+    fn search_segments(&mut self, search: &mut Search, in_copy: &[Listed]) {
+        self.note_segments(search.shard, in_copy);
         let ids = Vec::from_iter(self.shards[&search.shard].files.keys().rev().copied());
         for is_thorough in [false, true] {
             for &id in &ids {
-                self.walk(search);
+                self.walk(search, true);
                 if search.is_over() {
                     return;
                 }
@@ -244,13 +208,13 @@ impl BlockFinder {
                 }
             }
         }
-        self.walk(search);
+        self.walk(search, true);
     }
 
     fn read_on(&mut self, search: &mut Search, id: SegmentId, is_thorough: bool) -> io::Result<()> {
         let is_too_late = |it: &Segment| !is_thorough && it.first_offset >= Some(search.at.offset);
         let segment = self.segment(search.shard, id);
-        if segment.cursor.size == segment.size || is_too_late(segment) {
+        if segment.cursor.size == segment.file.stat.size || is_too_late(segment) {
             return Ok(());
         }
         if segment.first_offset.is_none() {
@@ -261,8 +225,8 @@ impl BlockFinder {
             }
         }
         let records = self.open(search.shard, id)?;
-        let Segment { cursor, size, blocks, .. } = self.segment(search.shard, id);
-        cursor.read_on(records, *size, |at, record, records| {
+        let Segment { file, cursor, blocks, .. } = self.segment(search.shard, id);
+        cursor.read_on(records, file.stat.size, |at, record, records| {
             blocks.insert(record.end(), (at, record));
             if (search.from.offset..search.at.offset).contains(&record.position.offset)
                 && search.kept_bytes < MAX_KEPT_BYTES
@@ -274,14 +238,14 @@ impl BlockFinder {
     }
 
     /// Goes as far back as the blocks that are known.
-    fn walk(&self, search: &mut Search) {
+    fn walk(&self, search: &mut Search, uses_segments: bool) {
         let files = &self.shards[&search.shard].files;
         while !search.is_over() {
             let (shard, end) = (search.shard, search.at);
             let staged = self.shared_logs.values().find_map(|(_, it)| it.get(&(shard, end)));
             let staged = staged.map(|(prev, payload)| (*prev, Place::InMemory(payload.clone())));
             let filed = || {
-                let mut newest_first = files.iter().rev();
+                let mut newest_first = files.iter().rev().take_while(|_| uses_segments);
                 let (id, &(at, record)) =
                     newest_first.find_map(|(id, it)| Some((*id, it.blocks.get(&end)?)))?;
                 let kept = search.kept.remove(&end).map(Place::InMemory);
@@ -302,12 +266,8 @@ impl BlockFinder {
     }
 
     fn open(&mut self, shard: ShardId, id: SegmentId) -> io::Result<Records> {
-        let Segment { unarchived, size, .. } = self.segment(shard, id);
-        let (unarchived, size) = (unarchived.clone(), *size);
-        let file = match unarchived {
-            Some(name) => self.volume.dir(UNARCHIVED_DIR).peek(&name)?,
-            None => self.volume.shard(shard).peek(&id.0.to_string())?,
-        };
+        let listed = self.segment(shard, id).file;
+        let (file, size) = (listed.peek(&*self.volume, shard)?, listed.stat.size);
         let salt = Salt::new(Identity { cluster: self.cluster, shard }, id.0);
         Ok(Records::salvaging(file, salt, size).with_meter(self.meter.clone()))
     }

@@ -28,9 +28,10 @@ mod records;
 mod replica;
 mod salvage;
 mod shared_log;
+mod unarchived;
 mod writer;
 
-pub use finder::{BlockFinder, UNARCHIVED_DIR, open_committed, unarchived_name, unarchived_shard};
+pub use finder::BlockFinder;
 pub use format::{Footprint, chain, end_with};
 pub use fs::{
     DiskFs, DiskImage, DiskProgress, DiskVolume, Fs, MemDisk, ReadFile, ReadMeter, SECTOR_BYTES,
@@ -40,4 +41,7 @@ pub use fs::{
 pub use hashed::{Hashed, Recent, RunningHash};
 pub use replica::{LoadError, Replay, Replica, room_for};
 pub use shared_log::{SharedLog, SharedLogDir, SharedLogId, SharedLogLimits, Tidying};
+pub use unarchived::{
+    UNARCHIVED_DIR, is_unarchived_snapshot, open_committed, unarchived_name, unarchived_shard,
+};
 pub use writer::{Limits, Recipient, SnapshotPhase, Writer};

@@ -3,34 +3,30 @@
 //! It lasts as long as one leadership. Two leaders may both have one, but only one gets each number.
 //! The other reads the last entry again, and goes on only if that is of its own history.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ClusterId, NodeId, Position, ShardId, Time, WallTime};
-use tidemark_log::Footprint;
-use tidemark_proto::{ArchiveStatus, RestoreId};
+use tidemark_dpr::{ClusterId, NodeId, ShardId, Time, WallTime};
+use tidemark_proto::ArchiveStatus;
 
+use super::chain::{Chain, is_empty};
 use super::messages::{Order, Outcome, Progress, Serial, Span};
 use super::orders::{Cluster, Orders, Stored};
 use super::requests::{Found, Reply, Request};
 use super::sampler::Sample;
-use crate::{ArchivedCut, Base, Body, Entry, Resume, Run, Snapshot};
+use crate::{ArchivedCut, Body, Entry, Resume, Run};
 
 /// So many cuts are fetched at once, when it has fallen behind.
 const WINDOW: usize = 8;
 /// A longer queue loses every second cut. The archive is then coarser, but has no gap.
 const MAX_QUEUED_POSITIONS: usize = 4 << 20;
 const MAX_QUEUED_CUTS: usize = 1 << 16;
-/// A shard gets a snapshot once its log since the last is this many times its data.
-const LOG_PER_SNAPSHOT: u64 = 10;
-/// But a snapshot is a copy's own with the log after it, so it waits until that log is short.
-const LOG_PER_COPY: u64 = 7;
-/// It also gets this many within `archive_keep`, or a quiet shard would keep old objects for ever.
-const SNAPSHOTS_PER_KEEP: u64 = 4;
 const PERIODS_PER_KEEP: u64 = 4;
 const MAX_PERIOD_S: u64 = 60;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// With nothing to append for this long, it looks whether a standby has been promoted.
+const LOOK_AFTER: Duration = Duration::from_secs(2);
 /// How often an index that is another's is read again. A deposed leader does not last this long.
 const REOPEN_AFTER: Duration = Duration::from_secs(10);
 /// Within this lag, what it waits for is no problem.
@@ -52,6 +48,8 @@ pub struct Indexer {
     store_failure: Option<String>,
     /// The period in which old entries were last deleted, and whether that is still going on.
     expiry: (u32, bool),
+    /// The next entry to check for lost objects.
+    unchecked: u64,
     began: WallTime,
 }
 
@@ -81,18 +79,6 @@ struct Tip {
     is_promoted: bool,
 }
 
-/// What the next cut goes on from.
-struct Chain {
-    positions: Vec<Position>,
-    restore: Option<RestoreId>,
-    /// `None` for a shard that has yet to start.
-    bases: Vec<Option<Base>>,
-    /// Stored, and not yet in an entry. `bases` has them already.
-    snapshots: Vec<Snapshot>,
-    /// Of the copies that last gave runs.
-    footprints: BTreeMap<ShardId, Footprint>,
-}
-
 struct Cut {
     serial: Serial,
     sample: Sample,
@@ -116,6 +102,7 @@ impl Indexer {
             ask_at: Some(Time::default()),
             store_failure: None,
             expiry: (0, false),
+            unchecked: 0,
             began: now,
         }
     }
@@ -177,13 +164,18 @@ impl Indexer {
 
     pub fn handle_reply(&mut self, now: Time, reply: Reply, cluster: &impl Cluster) {
         let result = match reply {
-            Reply::Expired { is_whole } => {
-                self.expiry.1 = false;
-                if !is_whole && matches!(self.phase, Phase::Running(_)) {
-                    self.enter(Phase::Broken("entries were deleted from the index".into()));
+            Reply::Expired(unchecked) => {
+                (self.expiry.1, self.unchecked) = (false, unchecked.unwrap_or(0));
+                if unchecked.is_none() && matches!(self.phase, Phase::Running(_)) {
+                    self.enter(Phase::Broken("its store had lost something earlier".into()));
                 }
                 return;
             }
+            Reply::Looked(is_taken) => is_taken.map(|is_taken| {
+                if is_taken {
+                    self.enter(Phase::Opening);
+                }
+            }),
             Reply::Opened(found) => found.map(|it| self.handle_opened(it, cluster)),
             Reply::Appended(is_ours) => is_ours.map(|it| self.handle_appended(it)),
         };
@@ -210,14 +202,16 @@ impl Indexer {
         {
             self.expiry = (self.period(), true);
             let (cluster, newest, keep) = (cluster.id(), self.tip.number, self.keep);
-            return Some(Request::Expire { cluster, newest, keep });
+            return Some(Request::Expire { cluster, newest, unchecked: self.unchecked, keep });
         }
-        self.ask_at.filter(|at| now >= *at)?;
+        let free_at = self.ask_at.filter(|at| now >= *at)?;
         let request = match self.phase {
             Phase::Opening | Phase::Refused { .. } => Request::Open(cluster.id()),
             _ => {
                 self.appending = self.appending.take().or_else(|| self.next_entry(cluster.id()));
-                Request::Append(self.appending.clone()?)
+                let look =
+                    (now - free_at >= LOOK_AFTER).then_some(Request::Look(self.tip.number + 1));
+                self.appending.clone().map(Request::Append).or(look)?
             }
         };
         self.ask_at = None;
@@ -297,7 +291,7 @@ impl Indexer {
         });
         let phase = match cut {
             _ if is_promoted => refuse("a standby has been promoted from this archive"),
-            Some((_, cut)) if cluster.lacks(cut.resume.point) && !planted("ignore the history") => {
+            Some((_, cut)) if cluster.lacks(cut.resume.point) => {
                 refuse("the archive has commits that this cluster lacks, as after a rewind")
             }
             _ if is_closed => Phase::Starting(None),
@@ -324,10 +318,9 @@ impl Indexer {
         if self.queue.len() >= WINDOW {
             return;
         }
-        let max_entries = (self.keep.as_secs() / SNAPSHOTS_PER_KEEP).max(1);
         for shard in ShardId::all(chain.positions.len()) {
             let is_listed = chain.snapshots.iter().all(|it| it.shard != shard);
-            let is_due = is_listed && chain.is_due(shard, number, max_entries);
+            let is_due = is_listed && chain.is_due(shard, number, self.keep);
             if is_due || self.orders.wants_snapshot(shard) {
                 chain.want_base(
                     &mut self.orders,
@@ -429,53 +422,5 @@ impl Indexer {
     fn period(&self) -> u32 {
         let length = (self.keep.as_secs() / PERIODS_PER_KEEP).clamp(1, MAX_PERIOD_S);
         ((self.tip.time.0 / 1000 / length * length) as u32).max(self.tip.oldest_period)
-    }
-}
-
-fn is_empty(position: Position) -> bool {
-    position == Position::default() || position.is_fresh_start()
-}
-
-impl Chain {
-    fn empty(shards: usize, restore: Option<RestoreId>) -> Chain {
-        let (positions, bases) = (vec![Position::default(); shards], vec![None; shards]);
-        Chain { positions, restore, bases, snapshots: Vec::new(), footprints: BTreeMap::new() }
-    }
-
-    fn after(ArchivedCut { positions, resume, .. }: ArchivedCut) -> Chain {
-        let bases = resume.bases.into_iter().map(Some).collect();
-        Chain { positions, bases, ..Chain::empty(0, resume.restore) }
-    }
-
-    fn continues_to<'a>(&self, sample: &'a Sample) -> Option<&'a Vec<Position>> {
-        sample.positions.as_ref().filter(|_| sample.restore == self.restore)
-    }
-
-    fn set_base(&mut self, shard: ShardId, position: Position, since: u64) {
-        let base = Base { since, offset: position.offset };
-        if self.bases[shard.index()].replace(base).is_none() {
-            self.positions[shard.index()] = position;
-        }
-    }
-
-    /// An empty log needs no snapshot.
-    fn want_base(&mut self, orders: &mut Orders, shard: ShardId, at: Position, since: u64) {
-        if is_empty(at) {
-            orders.drop_snapshot(shard);
-            self.set_base(shard, at, since);
-        } else {
-            orders.want_snapshot(Span { shard, from: at, to: at }, since);
-        }
-    }
-
-    fn is_due(&self, shard: ShardId, number: u64, max_entries: u64) -> bool {
-        let base = self.bases[shard.index()].expect("every shard has started");
-        let logged_bytes = self.positions[shard.index()].offset - base.offset;
-        let is_long = |it: &Footprint| {
-            it.snapshot_bytes > 0
-                && logged_bytes >= LOG_PER_SNAPSHOT * it.snapshot_bytes
-                && logged_bytes >= LOG_PER_COPY * (it.snapshot_bytes + it.log_bytes)
-        };
-        number >= base.since + max_entries || self.footprints.get(&shard).is_some_and(is_long)
     }
 }

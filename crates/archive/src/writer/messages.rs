@@ -11,7 +11,7 @@ use crate::{Run, Snapshot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToIndexer {
-    /// To every coordinator, a few times a second. The node has removed segments of these shards.
+    /// To every coordinator, a few times a second. The node has removed files of these shards.
     Poll { name: NameDigest, node: NodeId, number: u64, unarchived: Vec<ShardId> },
     /// An order's outcomes, one for each span, or why nothing could be stored.
     Done(u64, Result<Vec<Outcome>, String>),

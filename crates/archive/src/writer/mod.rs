@@ -7,18 +7,20 @@
 //! 4. Once all of a cut is stored, it is appended to the index, if that number is still free.
 //!
 //! No worker takes part, and uploaders remember nothing, so a new leader only reads the last entry.
-//! A segment that a copy removes is kept until a cut that was taken afterwards is in the index.
+//! A file that a copy removes is kept until a cut that was taken afterwards is in the index.
 //! If some block is on no node, the index gets a gap, and every shard starts again from a snapshot.
 //!
 //! | Module | Its part | I/O |
 //! | --- | --- | --- |
 //! | `sampler` | Takes cuts from the leader's views | no |
-//! | `indexer` | The queue of cuts, gaps, and when a shard gets a snapshot | no |
+//! | `indexer` | The queue of cuts, and gaps | no |
+//! | `chain` | When a shard gets a snapshot | no |
 //! | `orders` | Which node is asked for what, and when a block counts as lost | no |
-//! | `releases` | When a node may delete a removed segment | no |
+//! | `releases` | When a node may delete a removed file | no |
 //! | `uploader` | Carries out an order | yes |
 //! | `requests` | The indexer's reads and writes of the index, and deleting what is too old | yes |
 
+mod chain;
 mod indexer;
 mod messages;
 mod orders;

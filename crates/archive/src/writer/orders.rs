@@ -1,6 +1,6 @@
 //! Gets each stretch of log, and each snapshot, from some node that has it.
 //!
-//! The owner is asked first, then the other copies, then any node with removed segments of the shard.
+//! The owner is asked first, then the other copies, then any node with removed files of the shard.
 //! A node may have only the end of a stretch, and the rest is then asked of the others.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,27 +1,34 @@
 //! The indexer's use of the store. These calls block.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::ClusterId;
 
 use crate::error::Result;
-use crate::{ArchiveError, Body, Bucket, Entry, Index, ObjectId};
+use crate::{ArchiveError, ArchivedCut, Body, Bucket, Entry, Index, ObjectId};
 
 /// Holds the id of the cluster whose archive this is. Nodes upload only where they find it, so a
 /// directory that is not shared, or not mounted, is noticed.
 const CLAIM: &str = "cluster";
 /// How far it looks behind a damaged entry for the last cut.
 const MAX_LOOK_BACK: u64 = 16;
+/// In each period. Those that a restore needs are then all checked within an hour.
+const CHECKED_ENTRIES: u64 = 600;
 
 #[derive(Clone, Debug)]
 pub enum Request {
     /// Reads the end of the index, and claims the URL if it is free.
     Open(ClusterId),
     Append(Entry),
-    /// Deletes what no cut within `keep` of the entry numbered `newest` needs.
+    /// Asks whether another has taken this number, while there is nothing to append.
+    Look(u64),
+    /// Deletes what no cut within `keep` of the entry numbered `newest` needs. First it checks that
+    /// some of what that one needs is still there, going on from the entry `unchecked`.
     Expire {
         cluster: ClusterId,
         newest: u64,
+        unchecked: u64,
         keep: Duration,
     },
 }
@@ -31,10 +38,9 @@ pub enum Reply {
     Opened(std::result::Result<Found, String>),
     /// Whether the entry got its number.
     Appended(std::result::Result<bool, String>),
-    /// `is_whole` is false if the oldest entry that the newest cut needs is gone.
-    Expired {
-        is_whole: bool,
-    },
+    Looked(std::result::Result<bool, String>),
+    /// Where the next check is to go on, or `None` if something that is needed is gone.
+    Expired(Option<u64>),
 }
 
 #[derive(Debug)]
@@ -56,10 +62,18 @@ impl Request {
             Request::Append(entry) => {
                 Reply::Appended(index.and_then(|it| it.append(&entry)).map_err(words))
             }
-            Request::Expire { cluster, newest, keep } => {
-                let outcome = index.and_then(|it| expire(&it, cluster, newest, keep));
+            Request::Look(number) => {
+                let is_taken = |it: Index| Ok(readable(&it, number)?.is_some());
+                Reply::Looked(index.and_then(is_taken).map_err(words))
+            }
+            Request::Expire { cluster, newest, unchecked, keep } => {
+                let outcome = index.and_then(|index| {
+                    let Some(newest) = readable(&index, newest)? else { return Ok(None) };
+                    let next = check(&index, cluster, &newest, unchecked)?;
+                    next.map_or(Ok(()), |_| expire(&index, &newest, keep)).map(|()| next)
+                });
                 let warn = |error: &_| tracing::warn!("cannot delete the archive's past: {error}");
-                Reply::Expired { is_whole: outcome.inspect_err(warn).unwrap_or(true) }
+                Reply::Expired(outcome.inspect_err(warn).unwrap_or(Some(unchecked)))
             }
         }
     }
@@ -94,18 +108,41 @@ fn readable(index: &Index, number: u64) -> Result<Option<Entry>> {
     }
 }
 
-/// Entries go before the objects that they name. If it is interrupted, the next call does the rest.
-fn expire(index: &Index, cluster: ClusterId, newest: u64, keep: Duration) -> Result<bool> {
-    let Some(newest) = readable(index, newest)? else { return Ok(false) };
-    let needed = readable(index, newest.cut().map_or(newest.number, |it| it.since))?;
-    if !claim(index.bucket(), cluster)? || needed.is_none() {
-        return Ok(false);
+/// Looks for some of the entries that `newest` needs, and for the objects that they name. It reads
+/// no object. Gives the number to go on from, or `None` if one is gone or cut short.
+fn check(index: &Index, cluster: ClusterId, newest: &Entry, unchecked: u64) -> Result<Option<u64>> {
+    let since = newest.cut().map_or(newest.number, |it| it.since).min(newest.number);
+    let first = if (since..=newest.number).contains(&unchecked) { unchecked } else { since };
+    let (end, mut sizes) = ((first + CHECKED_ENTRIES).min(newest.number + 1), BTreeMap::new());
+    for entry in index.read(first..end) {
+        let entry = match entry {
+            Err(error @ ArchiveError::Store { .. }) => return Err(error),
+            Err(_) => return Ok(None),
+            Ok(entry) => entry,
+        };
+        for extent in entry.cut().into_iter().flat_map(ArchivedCut::extents) {
+            let size: &mut u64 = sizes.entry(extent.object.to_string()).or_default();
+            *size = (extent.offset + extent.bytes).max(*size);
+        }
     }
+    let folders = sizes.keys().filter_map(|it| Some(it.rsplit_once('/')?.0.to_owned()));
+    for folder in BTreeSet::from_iter(folders) {
+        for object in index.bucket().list(&folder)? {
+            if sizes.get(&object.name).is_some_and(|&size| size <= object.bytes) {
+                sizes.remove(&object.name);
+            }
+        }
+    }
+    Ok((claim(index.bucket(), cluster)? && sizes.is_empty()).then_some(end))
+}
+
+/// Entries go before the objects that they name. If it is interrupted, the next call does the rest.
+fn expire(index: &Index, newest: &Entry, keep: Duration) -> Result<()> {
     let first = index.first()?.unwrap_or(newest.number);
-    let Some(since) = oldest_needed(index, first, &newest, keep)? else { return Ok(true) };
+    let Some(since) = oldest_needed(index, first, newest, keep)? else { return Ok(()) };
     index.delete(first..since)?;
     let oldest = readable(index, since)?;
-    let Some(cut) = oldest.as_ref().and_then(Entry::cut) else { return Ok(true) };
+    let Some(cut) = oldest.as_ref().and_then(Entry::cut) else { return Ok(()) };
     let is_old = |folder: &String| {
         let period = folder.rsplit('/').next().and_then(|it| it.parse::<u32>().ok());
         period.is_some_and(|it| it < cut.resume.oldest_period)
@@ -114,7 +151,7 @@ fn expire(index: &Index, cluster: ClusterId, newest: u64, keep: Duration) -> Res
     for folder in bucket.folders(ObjectId::FOLDER)?.into_iter().filter(is_old) {
         bucket.delete(bucket.list(&folder)?.into_iter().map(|it| it.name))?;
     }
-    Ok(true)
+    Ok(())
 }
 
 /// The first entry that is needed by the last cut from `keep` before the newest, if there is one.

@@ -41,7 +41,8 @@ impl Sampler {
         let noted = self.noted.take_if(|it| it.point.progress <= announced.point().progress)?;
         // It keeps its rhythm, but does not make up for seconds that it has missed.
         self.due_at = (self.due_at + EVERY).max(now.time + EVERY / 2);
-        Some(Sample { time: now.wall, point: announced.point(), ..noted })
+        let point = Point { era: announced.point().era, ..noted.point };
+        Some(Sample { time: now.wall, point, ..noted })
     }
 }
 

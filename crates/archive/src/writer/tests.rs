@@ -11,6 +11,7 @@ use std::time::Duration;
 use object_store::memory::InMemory;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tidemark_dpr::probe::observe;
 use tidemark_dpr::{ClusterId, NodeId, Position, ShardId, Time, WallTime};
 use tidemark_log::{Footprint, end_with};
 use tidemark_proto::copy::Payload;
@@ -202,12 +203,14 @@ impl World {
             let (shard, is_owner) =
                 (&self.shards[id.index()], self.known.owners[id.index()] == node);
             let [first, end] = [from, to].map(|it| shard.positions.binary_search(&it).unwrap());
+            let removed = self.nodes[usize::from(node.0)].unarchived.values();
             if order.task == Task::Snapshots {
                 let chunks = vec![object.add(&shard.blocks[..end])];
                 let snapshot = Outcome::Snapshot(Snapshot { shard: id, position: to, chunks });
-                return if is_owner && end >= shard.snapshot { snapshot } else { Outcome::Lacking };
+                let has = (is_owner && end >= shard.snapshot)
+                    || removed.clone().any(|(of, range)| *of == id && range.contains(&end));
+                return if has { snapshot } else { Outcome::Lacking };
             }
-            let removed = self.nodes[usize::from(node.0)].unarchived.values();
             let has = |block: &usize| {
                 (is_owner && *block >= shard.snapshot)
                     || removed.clone().any(|(of, range)| *of == id && range.contains(block))
@@ -398,13 +401,44 @@ fn the_seconds_for_which_the_store_was_away_are_all_listed() {
 }
 
 #[test]
-fn an_index_whose_entries_are_deleted_starts_again() {
+fn an_archive_that_has_lost_an_entry_or_an_object_starts_again() {
+    let entry = |world: &World| world.index.delete(14..15);
+    let object = |world: &World| {
+        let run = world.entries.last().unwrap().cut().unwrap().runs[0];
+        world.index.bucket().delete([run.extent.object.to_string()])
+    };
+    for lose in [entry, object] {
+        let mut world = World::new(0);
+        world.run(15, |_| {});
+        lose(&world).unwrap();
+        world.is_damaged = true;
+        world.run(15, |_| {});
+        assert_eq!(world.gaps(), 1);
+        world.is_damaged = false;
+        world.settle();
+    }
+}
+
+#[test]
+fn the_mark_is_seen_even_while_no_cut_can_be_stored() {
     let mut world = World::new(0);
-    world.run(15, |_| {});
-    world.index.delete(1..world.entries.len() as u64).unwrap();
-    world.is_damaged = true;
-    world.run(15, |_| {});
-    assert_eq!(world.gaps(), 1);
-    world.is_damaged = false;
-    world.settle();
+    world.run(5, |_| {});
+    world.nodes[0].down_until = u64::MAX;
+    world.run(5, |_| {});
+    let last = world.entries.last().unwrap().clone();
+    let mark = Entry { number: last.number + 1, body: Body::Promoted { by: ClusterId(2) }, ..last };
+    assert!(world.index.append(&mark).unwrap());
+    world.run(5, |_| {});
+    assert!(world.leaders[0].indexer.is_promoted());
+    assert_eq!(world.index.last().unwrap(), Some(mark.number));
+}
+
+#[test]
+fn the_model_notices_a_file_that_is_released_one_cut_early() {
+    let has_gap = |seed| {
+        let mut world = World::new(seed);
+        observe(Some("release by a noted cut"), || world.run(120, World::harmless_faults));
+        world.gaps() > 0
+    };
+    assert!((0..100).any(has_gap));
 }

@@ -70,7 +70,7 @@ impl Uploader {
         if !is_known && !is_claimed_by(bucket, order.cluster).map_err(|it| it.to_string())? {
             return Err(format!("{url} is not the leader's archive; every node must share it"));
         }
-        let mut objects = Objects::new(bucket, self.node, order.period, &self.activity);
+        let mut objects = Objects::new(bucket, self.node, order, &self.activity);
         self.activity.set_reading(true);
         let outcomes = match order.task {
             Task::Runs => self.store_all_runs(order, &mut objects),
@@ -174,6 +174,8 @@ struct Objects {
     bucket: Bucket,
     node: NodeId,
     period: u32,
+    /// What one of them is expected to take.
+    object_bytes: usize,
     activity: Activity,
     open: Option<Object>,
     uploads: VecDeque<JoinHandle<Result<()>>>,
@@ -181,9 +183,21 @@ struct Objects {
 }
 
 impl Objects {
-    fn new(bucket: &Bucket, node: NodeId, period: u32, activity: &Activity) -> Objects {
+    fn new(bucket: &Bucket, node: NodeId, order: &Order, activity: &Activity) -> Objects {
+        let logged: u64 = order.spans.iter().map(|it| it.to.offset - it.from.offset).sum();
+        let most = OBJECT_BYTES + 2 * EXTENT_BYTES as usize;
+        let (period, object_bytes) = (order.period, most.min((logged + logged / 16) as usize));
         let (bucket, activity, uploads) = (bucket.clone(), activity.clone(), VecDeque::new());
-        Objects { bucket, node, period, activity, open: None, uploads, outcome: Ok(()) }
+        Objects {
+            bucket,
+            node,
+            period,
+            object_bytes,
+            activity,
+            open: None,
+            uploads,
+            outcome: Ok(()),
+        }
     }
 
     fn add(&mut self, payloads: &[Payload]) -> Extent {
@@ -200,7 +214,11 @@ impl Objects {
             self.upload(MAX_UPLOADS - 1);
             self.activity.set_reading(true);
         }
-        self.open.get_or_insert_with(|| Object::new(ObjectId::new(self.node, self.period)))
+        self.open.get_or_insert_with(|| {
+            let mut object = Object::new(ObjectId::new(self.node, self.period));
+            object.reserve(self.object_bytes);
+            object
+        })
     }
 
     /// Begins to upload the open object, and waits until only `left` uploads are under way.

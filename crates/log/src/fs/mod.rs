@@ -105,7 +105,7 @@ pub trait Fs: Send {
         self.open(name)
     }
 
-    /// Whether a segment that is removed is kept for the archive.
+    /// Whether a segment or snapshot that is removed is kept for the archive.
     fn keeps_unarchived(&self) -> bool {
         false
     }

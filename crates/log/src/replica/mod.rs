@@ -162,7 +162,7 @@ impl Replica {
     pub fn discard(&mut self) -> io::Result<()> {
         self.close();
         if self.directory.fs.keeps_unarchived() {
-            // Only segments are kept, and the next copy may have begun after these blocks.
+            // Shared logs are not kept, and the next copy may have begun after these blocks.
             let _ = self.directory.refresh_changed().and_then(|()| self.directory.file_staged());
         }
         self.directory.discard().map_err(io::Error::other)

@@ -141,7 +141,7 @@ impl DataDir {
         }))
     }
 
-    /// Whether a segment that a copy removes is moved aside, for the archiver to delete.
+    /// Whether a file that a copy removes is moved aside, for the archiver to delete.
     pub fn keeps_unarchived(&self) -> bool {
         self.0.keeps_unarchived
     }
@@ -314,7 +314,7 @@ impl Volume for DataDir {
 struct CheckedFs {
     data_dir: DataDir,
     name: String,
-    /// The shard whose directory it is, if its segments are kept for the archive.
+    /// The shard whose directory it is, if its files are kept for the archive.
     archived: Option<ShardId>,
     /// With the state of the root that it was last used under.
     last: Option<(State, DiskFs)>,

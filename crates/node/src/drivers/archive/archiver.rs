@@ -1,4 +1,4 @@
-//! The archiver as a process: a thread that polls the coordinators and deletes the segments that are
+//! The archiver as a process: a thread that polls the coordinators and deletes the files that are
 //! released, and one for each kind of order. It listens on no port, and keeps nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -1,7 +1,7 @@
 //! The drivers of the [archive's writer](tidemark_archive::writer).
 //!
 //! A coordinator's event loop runs the [`indexing`] while it leads. Each node has one more process, its
-//! [`archiver`], which uploads. Its first worker sees to it that [`unarchived`] segments fill no disk.
+//! [`archiver`], which uploads. Its first worker sees to it that [`unarchived`] files fill no disk.
 
 pub mod archiver;
 pub mod indexing;

@@ -1,12 +1,13 @@
-//! Gives a disk the room that its unarchived segments take, well before any write would wait for it.
+//! Gives a disk the room that its unarchived files take, well before any write would wait for it.
 //!
 //! This is a thread of the node's first worker, so it does not depend on the archiver or the leader.
-//! The oldest segments go first, and the archive gets a gap unless another node still has their blocks.
+//! Snapshots go first, since a later one will do. Then the oldest segments go, and the archive gets a
+//! gap unless another node still has their blocks.
 
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use tidemark_log::{DiskVolume, UNARCHIVED_DIR, Volume};
+use tidemark_log::{DiskVolume, UNARCHIVED_DIR, Volume, is_unarchived_snapshot};
 
 use crate::data_dir::DataDir;
 
@@ -55,7 +56,7 @@ fn make_room(dir: &DataDir, wanted_bytes: u64) -> io::Result<()> {
     let mut fs = dir.dir(UNARCHIVED_DIR);
     let mut lacking_bytes = wanted_bytes.saturating_sub(fs.free_bytes().unwrap_or(u64::MAX));
     let mut files = if lacking_bytes > 0 { fs.list()? } else { Vec::new() };
-    files.sort_unstable_by_key(|(_, stat)| stat.stamp.modified_ns);
+    files.sort_unstable_by_key(|(name, it)| (!is_unarchived_snapshot(name), it.stamp.modified_ns));
     for (name, stat) in files {
         if lacking_bytes == 0 {
             break;
