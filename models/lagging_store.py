@@ -3,9 +3,9 @@
 
 The rules that it checks:
 
-1. A commit goes to the witnesses at once. The store may be given the newest record at any time.
-2. Otherwise, once a majority of the witnesses have the commit, the store is given a *note* of its number.
-3. A commit is announced once a majority have it, and the store has it or its note.
+1. A commit goes to the witnesses at once, though earlier ones are not yet announced. The store may be given the newest record at any time.
+2. Otherwise, once a majority of the witnesses have the commit or a later one, the store is given a *note* of its number.
+3. A commit is announced once a majority have it or a later one, and the store has such a one or its note.
 4. A claim hears every witness, or a majority that have not restarted. It takes the newest record of theirs and the
    store's, and waits if that is older than the note.
 5. A leader may *leave* the store at any moment, and then announces what a majority have. It goes back with a swap that gives
@@ -28,6 +28,7 @@ COMMITS = 3
 FLAWS = {
     "the store only gets a record now and then": "an announced commit is missing",
     "the note goes with the next commit": "an announced commit is missing",
+    "a commit is known once the one before is": "an announced commit is missing",
     "a claim ignores the note": "an announced commit is missing",
     "the note goes out beside the witnesses' record": "a claim waits for ever",
     "the leader goes back to a store that is behind": "an announced commit is missing",
@@ -47,20 +48,23 @@ class State(NamedTuple):
 
 def steps(state: State, flaw: str) -> Iterator[State]:
     newest, announced, disks, _, stored, note, has_left = state
-    is_witnessed = 2 * disks.count(newest) > len(disks)
-    if announced == newest < COMMITS:
+    witnessed = sorted(disks)[(len(disks) - 1) // 2]
+    if newest < COMMITS:
         yield state._replace(newest=newest + 1, note=announced if flaw == "the note goes with the next commit" else note)
     for at in range(len(disks)):
-        yield state._replace(disks=(*disks[:at], newest, *disks[at + 1 :]))
+        for offered in range(disks[at] + 1, newest + 1):
+            yield state._replace(disks=(*disks[:at], offered, *disks[at + 1 :]))
     yield state._replace(snapshot=disks)
     yield state._replace(stored=newest, note=0)
     yield state._replace(stored=newest, note=0, has_left=False)
     yield state._replace(has_left=flaw != "the leader goes back to a store that is behind" or not has_left)
-    if is_witnessed or flaw == "the note goes out beside the witnesses' record":
-        yield state._replace(note=newest)
+    noted = newest if flaw == "the note goes out beside the witnesses' record" else witnessed
+    if noted > max(stored, note):
+        yield state._replace(note=noted)
     may_skip = flaw in ("the store only gets a record now and then", "the note goes with the next commit")
-    if is_witnessed and (newest in (stored, note) or has_left or may_skip):
-        yield state._replace(announced=newest)
+    is_known = max(stored, note) > announced or (flaw == "a commit is known once the one before is" and max(stored, note) == announced)
+    if witnessed > announced and (is_known or has_left or may_skip):
+        yield state._replace(announced=announced + 1)
 
 
 def judge(state: State, flaw: str) -> str:

@@ -62,7 +62,10 @@ impl Coordinator {
             (NodeToCoordinator::ProbeLost(worker), Role::Standby(_)) => {
                 self.lost_probes.insert(worker.node, now);
             }
-            (NodeToCoordinator::Late(..), Role::Standby(_)) => {}
+            (NodeToCoordinator::RoundTrip(took), Role::Leader(leader)) => {
+                leader.handle_round_trip(now, link, took, &mut self.links)
+            }
+            (NodeToCoordinator::Late(..) | NodeToCoordinator::RoundTrip(_), Role::Standby(_)) => {}
             (NodeToCoordinator::Ping(sent), _) => {
                 self.links.send(link, &CoordinatorToNode::Echo(sent))
             }

@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub(super) use self::deltas::Deltas;
 use super::disputes::{self, Disputes};
 use super::domains::Domains;
+use super::leader::MAX_HELD_COMMITS;
 use super::lost::LostOperations;
 use super::rewind::Rewound;
 use super::sealing::{Lenders, SealedKey};
@@ -281,8 +282,7 @@ impl Record {
         let eras = if has_eras { read(contents, ERAS)? } else { Eras::default() };
         let has_uptime = contents.entries.contains_key(UPTIME);
         let uptime = if has_uptime { read(contents, UPTIME)? } else { Uptime::default() };
-        let has_streams = contents.entries.contains_key(STREAMS);
-        let streams = if has_streams { read(contents, STREAMS)? } else { BTreeMap::new() };
+        let streams = deltas::read_streams(contents)?;
         let has_zones = contents.entries.contains_key(ZONES);
         let zones = if has_zones { read(contents, ZONES)? } else { Default::default() };
         let revision = contents.revision;
@@ -473,9 +473,9 @@ impl Record {
     }
 }
 
-/// Whether they move only the cut and the uptime.
+/// Whether they move only the cut, the uptime and the mirrors' streams.
 pub(super) fn is_commit(changes: &[Change]) -> bool {
-    changes.iter().all(|change| matches!(change, Change::Cut(_) | Change::Uptime(_)))
+    changes.iter().all(|it| matches!(it, Change::Cut(_) | Change::Uptime(_) | Change::Streams(_)))
 }
 
 /// Fills `swap` with the parts of the record that `changes` touched. `view` has had them applied.
@@ -497,9 +497,7 @@ pub(super) fn write(
     if changes.iter().any(|change| matches!(change, Change::Restore(_) | Change::Restored(_))) {
         swap.puts.extend([entry(RESTORE, &view.restore), entry(RESTORED, &view.restored)]);
     }
-    if changes.iter().any(|change| matches!(change, Change::Streams(_))) {
-        swap.puts.push(entry(STREAMS, &view.streams));
-    }
+    deltas.write_streams(swap, changes, &view.streams);
     if changes.iter().any(|change| matches!(change, Change::Zone(..))) {
         swap.puts.push(entry(ZONES, &view.zones));
     }
@@ -587,11 +585,13 @@ pub(super) fn write_ahead(swap: &mut Swap, edition: Option<Edition>) {
     }
 }
 
-/// Whether a sound store may be this far behind a witness's record, since a commit goes to both at once.
+/// Whether a sound store may be this far behind a witness's record, since commits do not wait for it.
 pub(super) fn may_trail(contents: &Contents, newer: Edition) -> bool {
     let own = || Some((read(contents, TERM).ok()?, read::<Marking>(contents, MARK).ok()?.mark));
     let known = ahead(contents).ok().flatten().map(|it| (it.term, it.mark)).or_else(own);
-    known.is_some_and(|(term, mark)| term == newer.term && newer.mark.count <= mark.count + 1)
+    known.is_some_and(|(term, mark)| {
+        term == newer.term && newer.mark.count <= mark.count + MAX_HELD_COMMITS as u64
+    })
 }
 
 pub(super) fn contents_of(Kept { entries, revision, .. }: &Kept) -> Contents {

@@ -10,6 +10,9 @@ use crate::deps::DepBits;
 use crate::probe::planted;
 use crate::{Deps, Edge, Position, Report, ShardId, Time, Version};
 
+/// A shard that is further behind its schedule than this has been idle, and begins a new one.
+const MAX_VERSIONS_BEHIND: u32 = 3;
+
 /// The log position, size and undo of a sealed version, as the shard's owner supplied them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Checkpoint<U> {
@@ -45,6 +48,8 @@ pub struct Versions<U> {
     /// When the open version took its first operation.
     first_used: Option<Time>,
     opened_at: Time,
+    /// The last version that was [put on schedule](Self::keep_schedule), and when that opened.
+    scheduled: (Version, Time),
     sealed: VecDeque<Sealed<U>>,
     sealed_bytes: usize,
     reported: Point,
@@ -61,6 +66,7 @@ impl<U> Versions<U> {
             deps: DepBits::new(shards),
             first_used: None,
             opened_at: Time::default(),
+            scheduled: Default::default(),
             sealed: VecDeque::new(),
             sealed_bytes: 0,
             reported: committed,
@@ -119,6 +125,22 @@ impl<U> Versions<U> {
     /// When the timer ends the open version. An idle shard has no timer, and only follows others.
     pub fn seal_due(&self, interval: Duration) -> Option<Time> {
         self.first_used.map(|_| self.opened_at + interval)
+    }
+
+    /// Dates the open version from when it was due, if it opened later. A machine that was held up, or heard late,
+    /// would otherwise end the next one late too, and every commit waits for the last machine.
+    pub fn keep_schedule(&mut self, interval: Duration) {
+        let (last, last_at) = self.scheduled;
+        let versions = self.open.0.wrapping_sub(last.0);
+        if (1..=u64::from(MAX_VERSIONS_BEHIND)).contains(&versions) && last != Version(0) {
+            let due = last_at + interval * versions as u32;
+            if self.opened_at - due < interval * MAX_VERSIONS_BEHIND
+                && !planted("a late version delays the next")
+            {
+                self.opened_at = self.opened_at.min(due);
+            }
+        }
+        self.scheduled = (self.open, self.opened_at);
     }
 
     /// Puts an operation in the open version. `after` is its session's previous operation.

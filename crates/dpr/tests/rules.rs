@@ -376,3 +376,18 @@ fn reports_are_level_once_every_shard_in_service_has_reached_the_same_version() 
     deliver(A, &mut a, &mut finder);
     assert!(finder.is_level());
 }
+
+#[test]
+fn a_version_that_opens_late_ends_on_time_unless_the_shard_has_been_idle() {
+    let (at, interval) = (|ms| Time(0) + Duration::from_millis(ms), Duration::from_millis(50));
+    let mut versions = Versions::new(ShardId(0), 1, Version(0), Position::default());
+    let openings =
+        [(2, 1000, 1050), (3, 1080, 1100), (5, 1170, 1200), (6, 1190, 1240), (7, 1400, 1450)];
+    for (version, opened_ms, due_ms) in openings {
+        let seal = || Checkpoint { position: Position::default(), bytes: 0, undo: () };
+        versions.advance_to(Version(version), at(opened_ms), seal);
+        versions.keep_schedule(interval);
+        versions.record(None, at(opened_ms));
+        assert_eq!(versions.seal_due(interval), Some(at(due_ms)), "version {version}");
+    }
+}

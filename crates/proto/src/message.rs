@@ -221,6 +221,8 @@ pub enum NodeToCoordinator {
     ProbeLost(WorkerId),
     /// Before a `Join`, those that the worker keeps. Or its own, after `AskForReports`.
     SavedReports(SavedReports),
+    /// A relay, every few seconds: how long this coordinator's echoes have taken on average.
+    RoundTrip(Duration),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -287,6 +289,10 @@ pub enum CoordinatorToNode {
     AskForReports(WorldLine, Version),
     /// Any coordinator to a worker of its own node: keep these, and leave them on the disk at a stop.
     SaveReports(SavedReports),
+    /// The leader to a worker: the relay of this link is much slower than most, so try another.
+    LeaveRelay,
+    /// The leader to the worker that answers for a witness, each second: use no relay.
+    GoDirect,
 }
 
 /// Each gets one [`CoordinatorToOperator`].

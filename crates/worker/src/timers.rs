@@ -180,6 +180,7 @@ fn seal_versions(cx: &mut Context, now: Time, is_urgent: bool) {
     }
     for shard in cx.shards.iter_mut().filter(|shard| shard.is_in_service()) {
         shard.advance_to(cx.highest, now);
+        shard.versions.keep_schedule(checkpoint);
         if let Some(due) = shard.versions.seal_due(checkpoint) {
             cx.timers.set_by(Timer::Tend, due);
         }

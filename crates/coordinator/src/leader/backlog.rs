@@ -22,43 +22,36 @@ use crate::{Swap, record};
 /// Enough for the positions of the most shards that a cluster can have, with their deltas.
 const MAX_CREDIT_BYTES: usize = 2 << 20;
 
-/// How far the store is with the newest change.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Progress {
-    Untold,
-    Writing,
-    #[default]
-    Told,
-}
-
 #[derive(Default)]
 pub(super) struct Backlog {
     /// What the store lacks. `None` is a deletion.
     entries: BTreeMap<String, Option<Vec<u8>>>,
     credit_bytes: usize,
     has_note: bool,
-    progress: Progress,
+    /// The counts of the newest change, of the newest that a swap has carried or noted, and of the newest that the store knows.
+    newest: u64,
+    sent: u64,
+    told: u64,
 }
 
 impl Backlog {
-    /// Takes a new change. No swap may be out.
-    pub fn add(&mut self, change: Swap) {
+    pub fn add(&mut self, edition: Edition, change: Swap) {
         self.entries.extend(change.deletes.into_iter().map(|name| (name, None)));
         self.entries.extend(change.puts.into_iter().map(|(name, value)| (name, Some(value))));
-        self.progress = Progress::Untold;
+        self.newest = edition.mark.count;
     }
 
-    pub fn knows_newest(&self) -> bool {
-        self.progress == Progress::Told
+    pub fn is_known(&self, change: Edition) -> bool {
+        change.mark.count <= self.told
     }
 
-    /// Whether it takes another swap to tell the store of the newest change.
-    pub fn needs_swap(&self) -> bool {
-        self.progress == Progress::Untold
+    /// Whether it takes another swap to tell the store of it.
+    pub fn needs_swap(&self, change: Edition) -> bool {
+        change.mark.count > self.sent
     }
 
     /// Fills a swap, which earns `credit_bytes`. With `None`, the store must get all that it lacks.
-    /// `witnessed` is the newest change, if the witnesses have it.
+    /// `witnessed` is the newest change that the witnesses have.
     pub fn fill(
         &mut self,
         swap: &mut Swap,
@@ -79,23 +72,17 @@ impl Backlog {
                 reached("coordinator: brings its store level with the witnesses");
                 record::write_ahead(swap, None);
             }
-        } else if let Some(edition) = witnessed.filter(|_| self.needs_swap()) {
+            self.sent = self.newest;
+        } else if let Some(edition) = witnessed.filter(|&it| self.needs_swap(it)) {
             reached("coordinator: tells its store only that the witnesses are ahead");
-            self.has_note = true;
+            (self.has_note, self.sent) = (true, edition.mark.count);
             if !planted("the store lags with no note") {
                 record::write_ahead(swap, Some(edition));
             }
-        } else {
-            return;
-        }
-        if self.needs_swap() {
-            self.progress = Progress::Writing;
         }
     }
 
     pub fn handle_swapped(&mut self) {
-        if self.progress == Progress::Writing {
-            self.progress = Progress::Told;
-        }
+        self.told = self.sent;
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A component owns its own state and is lent the [`Context`] for each call.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
@@ -10,8 +10,8 @@ use tidemark_dpr::{
     CutFinder, Deps, Epoch, NodeId, Position, ShardId, Time, Timers, Version, WorldLine,
 };
 use tidemark_proto::{
-    Change, CopyQuorum, Followed, Following, Join, Member, Phase, Placement, Revision, ShardState,
-    Step, View, WorkerId, WorkerMemory,
+    Change, CopyQuorum, Edition, Followed, Following, Join, Member, Phase, Placement, Revision,
+    ShardState, Step, View, WorkerId, WorkerMemory,
 };
 
 use super::disks::Disks;
@@ -43,6 +43,15 @@ pub(super) enum Timer {
     Stragglers,
     /// Look for owners that are late with a version, and so for mirrors to stop.
     Mirrors,
+}
+
+/// A change that has been offered to the witnesses, and not announced.
+pub(super) struct Held {
+    pub since: Time,
+    pub edition: Edition,
+    pub step: Step,
+    /// Whether it is a commit that did not wait for the store.
+    pub is_ahead: bool,
 }
 
 /// What a shard's owner has said lately.
@@ -92,10 +101,10 @@ pub(super) struct Context {
     pub changes: Vec<Change>,
     /// The revision that they will have, at the earliest. No view has it without them.
     pub next_revision: Revision,
-    /// The newest change, and since when it has waited for the witnesses. No other is written
-    /// meanwhile, so that a change of witnesses is never passed over.
-    pub held: Option<(Time, Step)>,
-    /// Whether it also waits for a store that is [late](crate::fallback).
+    /// The changes that wait for the witnesses, oldest first. Only commits are ever held together, so that
+    /// a change of witnesses is never passed over.
+    pub held: VecDeque<Held>,
+    /// Whether they also wait for a store that is [late](crate::fallback).
     pub awaits_store: bool,
     pub allowance: Allowance,
     /// For operators: why this leader ended each of the latest world-lines.
@@ -143,7 +152,7 @@ impl Context {
             announced: view.clone(),
             changes: Vec::new(),
             next_revision: Revision(view.revision.0 + 1),
-            held: None,
+            held: VecDeque::new(),
             awaits_store: false,
             rollback_causes: BTreeMap::new(),
             allowance: Allowance::default(),
@@ -169,7 +178,7 @@ impl Context {
     }
 
     pub fn is_holding(&self) -> bool {
-        self.held.is_some()
+        !self.held.is_empty()
     }
 
     pub fn is_large(&self) -> bool {

@@ -14,7 +14,7 @@ use tidemark_proto::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::bystanders::Bystanders;
-use super::context::Context;
+use super::context::{Context, Held};
 use super::handover::Handover;
 use super::publisher::Requests;
 use super::stops::{is_all_released, may_count_on};
@@ -49,6 +49,8 @@ pub(super) struct Marks {
     pub may_have_left: bool,
     /// The id of the record's lineage.
     lineage: u64,
+    /// That of the last change to be announced.
+    announced: Edition,
     /// When a commit was announced that no change has named as such yet.
     unnamed_since: Option<Time>,
     /// The disks that the next change should name, and those that the last announced one did.
@@ -67,6 +69,7 @@ impl Marks {
             wanted_stamps: stored.disks.stamps.clone(),
             announced_disks: stored.disks.clone(),
             handover: Handover::new(&stored),
+            announced: stored.edition(),
             stored,
             requests,
             unconfirmed_since,
@@ -150,11 +153,11 @@ impl Marks {
     }
 
     fn is_held_up(&self, cx: &Context, now: Time) -> bool {
-        let is_late = cx.held.as_ref().is_some_and(|(since, _)| now - *since > NOTABLE_WAIT);
-        (is_late && self.witnessed().is_none()) || self.round_wait(now) > NOTABLE_ROUND
+        let is_late = cx.held.front().is_some_and(|it| now - it.since > NOTABLE_WAIT);
+        (is_late && self.witnessed(cx).is_none()) || self.round_wait(now) > NOTABLE_ROUND
     }
 
-    /// For the next change, which `is_bare` if it leaves the view as it is. The last one must have been announced.
+    /// For the next change, which `is_bare` if it leaves the view as it is. Unless it is a commit, the last one must have been announced.
     pub fn next(&mut self, cx: &Context, now: Time, is_bare: bool) -> Marking {
         self.unnamed_since = None;
         let highest = cx.view.frontier.cut.highest();
@@ -187,7 +190,7 @@ impl Marks {
 
     fn last_commit(&self, cx: &Context) -> Announced {
         let point = cx.announced.eras.last_progress(&cx.announced.frontier);
-        let (edition, lineage) = (self.stored.edition(), self.lineage);
+        let (edition, lineage) = (self.announced, self.lineage);
         let named = self.stored.announced.filter(|it| (it.point, it.lineage) == (point, lineage));
         named.unwrap_or(Announced { point, edition, lineage })
     }
@@ -199,6 +202,7 @@ impl Marks {
         now: Time,
         (marking, swap): (Marking, Swap),
         step: Step,
+        is_ahead: bool,
     ) {
         self.witnesses.offer(&marking, swap);
         if !self.stored.disks.new.is_empty() {
@@ -213,7 +217,8 @@ impl Marks {
         if self.handover.begins_with(&marking) {
             self.wanted.clone_from(&marking.witnesses);
         }
-        (self.stored, cx.held) = (marking, Some((now, step)));
+        cx.held.push_back(Held { since: now, edition: marking.edition(), step, is_ahead });
+        self.stored = marking;
     }
 
     /// Whether the witnesses may be offered a commit that the store lacks.
@@ -229,20 +234,21 @@ impl Marks {
         cx.view.settings.copies > 1 && self.stored.witnesses.len() >= ENOUGH_WITNESSES
     }
 
-    /// The newest change, if enough witnesses have it.
-    pub fn witnessed(&self) -> Option<Edition> {
+    /// The newest of the held changes that enough witnesses have.
+    pub fn witnessed(&self, cx: &Context) -> Option<Edition> {
         let Marks { stored, witnesses, handover, .. } = self;
         let is_handed_over = handover.begins_with(stored) && witnesses.have_handed_over(stored);
-        (is_handed_over || witnesses.have_synced(stored)).then(|| stored.edition())
+        let is_synced = |it: &Edition| witnesses.have_synced_from(stored, it.mark.count);
+        cx.held.iter().map(|it| it.edition).rfind(|it| is_handed_over || is_synced(it))
     }
 
-    /// The held change, if the witnesses allow it to be announced.
+    /// The oldest held change, if the witnesses allow it to be announced.
     pub fn release(&mut self, cx: &mut Context, now: Time) -> Option<Step> {
-        let is_synced = self.witnessed().is_some()
+        let is_synced = self.witnessed(cx).is_some()
             || planted("announce before the witnesses")
             || planted("announce before it is durable");
-        let (_, step) = cx.held.take_if(|_| is_synced)?;
-        self.announced_disks = self.stored.disks.clone();
+        let Held { step, edition, .. } = cx.held.pop_front_if(|_| is_synced)?;
+        (self.announced, self.announced_disks) = (edition, self.stored.disks.clone());
         if step.changes.iter().any(|change| matches!(change, Change::Cut(_))) {
             self.unnamed_since = Some(now);
         }

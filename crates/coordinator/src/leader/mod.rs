@@ -11,6 +11,7 @@
 //! | [`Stops`] | Lets workers, and the leader itself, stop with nothing lost |
 //! | [`Publisher`] | Makes decisions durable, and then announces them and grants leases |
 //! | [`Feeds`] | Sends the view to those who lack it |
+//! | [`Relays`] | Has workers leave a relay that would delay commits |
 //! | [`Space`] | Tells workers how much room to keep on their disks |
 //! | [`Surveys`] | Looks for a standby that hears more nodes |
 //! | [`History`] | Notices a node from a history that went further |
@@ -35,6 +36,7 @@ mod operator;
 mod placement;
 mod publisher;
 mod readiness;
+mod relays;
 mod resignation;
 mod retention;
 mod rollback;
@@ -70,7 +72,9 @@ use self::histories::History;
 use self::marks::Marks;
 use self::mirrors::Mirrors;
 use self::placement::Placer;
+pub(super) use self::publisher::MAX_HELD_COMMITS;
 use self::publisher::{LeaseRequest, Publisher, announce_fence};
+use self::relays::Relays;
 use self::resignation::Resignation;
 use self::rollback::Rollbacks;
 pub(super) use self::roster::{SignsOfLife, Vigil, nodes_heard};
@@ -97,6 +101,7 @@ pub(super) struct Leader {
     stops: Stops,
     publisher: Publisher,
     feeds: Feeds,
+    relays: Relays,
     space: Space,
     surveys: Surveys,
     history: History,
@@ -126,6 +131,7 @@ impl Leader {
             stops: Stops::default(),
             publisher: Publisher::new(&mut cx, marks, record.watched, record.lost),
             feeds: Feeds::default(),
+            relays: Relays::default(),
             space: Space::default(),
             surveys: Surveys::default(),
             history: History { lineage, rewound, disputes },
@@ -420,6 +426,10 @@ impl Leader {
         self.cx.sickness.handle_lateness(now, worker, lateness);
     }
 
+    pub fn handle_round_trip(&mut self, now: Time, relay: Link, took: Duration, links: &mut Links) {
+        self.relays.handle_round_trip(&self.cx, now, relay, took, links);
+    }
+
     pub fn handle_probe_lost(&mut self, worker: WorkerId) {
         self.cut_offs.handle_probe_lost(worker.node);
     }
@@ -508,6 +518,19 @@ impl Leader {
             self.mirrors.review(&mut self.cx, now.time, self.rollbacks.failed(), links);
         }
         announce_fence(&mut self.cx, now.time, links);
+        if self.publisher.is_writing() && self.commit(now.time) {
+            self.ask_witnesses(now.time, links);
+        }
+    }
+
+    /// Looks for a cut if there is room for one. Says whether the witnesses have a new offer.
+    fn commit(&mut self, now: Time) -> bool {
+        let is_due = self.publisher.next_cut_at(&self.cx).is_some_and(|at| at <= now);
+        if is_due {
+            self.commits.search(&mut self.cx, now);
+            self.mirrors.record_streams(&mut self.cx);
+        }
+        is_due && self.publisher.offer_commit(&mut self.cx, now, self.stops.is_resigning())
     }
 
     /// Asks who is alive, and decides on a rollback or on the shards' placement, and on what stops need.
@@ -550,6 +573,7 @@ impl Leader {
         let is_final_stop = stops.is_final(cx, &publisher.marks, now);
         publisher.marks.review(cx, both_clocks, is_final_stop);
         stops.review(cx, &publisher.marks, now, links);
+        self.relays.review(cx, &publisher.marks, now, links);
         self.surveys.review(cx, &publisher.marks, now, (signs, &self.cut_offs), links);
         self.answer_confirmed(now, links);
         self.ask_witnesses(now, links);
@@ -575,7 +599,10 @@ impl Leader {
 
     pub fn next_deadline(&self, is_store_busy: bool) -> Option<Time> {
         let timer = self.cx.timers.next_of(|it| !(is_store_busy && it == Timer::Write));
-        let search = self.commits.search_due(&self.cx).filter(|_| !is_store_busy);
+        // A new leader's first swap may wait for a request that it made as a standby.
+        let is_free = !is_store_busy || self.publisher.is_writing();
+        let search = self.commits.search_due(&self.cx).filter(|_| is_free);
+        let search = search.and_then(|due| Some(due.max(self.publisher.next_cut_at(&self.cx)?)));
         [timer, search, self.commits.demand_due(&self.cx, self.is_steady())]
             .into_iter()
             .flatten()
@@ -585,8 +612,7 @@ impl Leader {
     /// The next swap, if one is due. The previous one must have succeeded.
     pub fn poll_swap(&mut self, now: Time) -> Option<Swap> {
         vouching::note_turn(&mut self.cx, now);
-        self.commits.search(&mut self.cx, now);
-        self.mirrors.record_streams(&mut self.cx);
+        self.commit(now);
         self.publisher.poll_swap(&mut self.cx, now, self.stops.is_resigning())
     }
 

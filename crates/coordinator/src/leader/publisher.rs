@@ -5,6 +5,9 @@
 //! led after they were made. While a change waits for them ([`Marks`]), swaps carry only such requests,
 //! and what the [`Backlog`] has for the store.
 //!
+//! A commit needs no swap to be offered to the witnesses, nor does it wait for the commits before it. The record that
+//! has it has those too, so each is announced once a majority hold it or a later one, and the store knows that.
+//!
 //! That round alone makes a lease safe. Requests wait for the swap only so that their grants can share a
 //! packet with its change, so they go ahead of one that is late.
 
@@ -22,7 +25,7 @@ use super::context::{Context, Timer};
 use super::large_cluster::HealthAskers;
 use super::marks::Marks;
 use super::retention::Retention;
-use super::stops::is_in_service;
+use super::stops::{is_all_released, is_in_service};
 use crate::lost::LostOperations;
 use crate::record::{Deltas, Watched};
 use crate::timing::WRITE_EVERY;
@@ -33,6 +36,10 @@ use crate::{Swap, record};
 const RENEWAL_TIMEOUT: Duration = Duration::from_millis(20);
 /// Every worker tells of lost operations after a rollback, each at its own moment.
 const SAVE_LOST_EVERY: Duration = Duration::from_secs(1);
+/// So many commits may wait for the witnesses and the store at once.
+pub(crate) const MAX_HELD_COMMITS: usize = 3;
+/// Where the last is announced sooner than this, the next waits for it, and so covers more.
+const HELD_COMMIT_GAP: Duration = Duration::from_millis(20);
 /// A swap or a round that has taken this long may hold up grants for long enough to worry workers.
 const SLOW_WRITE: Duration = Duration::from_millis(20);
 
@@ -122,7 +129,8 @@ impl Publisher {
 
     /// For a store that is now at this revision, though no swap has moved it there. None may be out.
     pub fn skip_to(&mut self, cx: &mut Context, revision: Revision) {
-        (self.stored, cx.next_revision) = (revision, Revision(revision.0 + 1));
+        (self.stored, cx.next_revision) =
+            (revision, cx.next_revision.max(Revision(revision.0 + 1)));
     }
 
     /// Counts the uptime, forgets old cuts by it, and has what was counted saved.
@@ -183,17 +191,23 @@ impl Publisher {
             self.marks.hold_requests(now, requests);
         }
         if let Some(change) = change {
-            self.offer(cx, now, change);
+            self.offer(cx, now, change, false);
             self.marks.ask(cx, now, links);
         }
         health_askers
     }
 
-    fn offer(&mut self, cx: &mut Context, now: Time, change: (Marking, Swap, Vec<Change>)) {
+    fn offer(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        change: (Marking, Swap, Vec<Change>),
+        is_ahead: bool,
+    ) {
         let (marking, swap, changes) = change;
         let step = Step { revision: swap.next, changes, fenced: cx.announced.frontier.fenced };
         self.marks.review_members(cx);
-        self.marks.hold(cx, now, (marking, swap), step);
+        self.marks.hold(cx, now, (marking, swap), step, is_ahead);
     }
 
     /// Grants leases that the witnesses have confirmed.
@@ -254,6 +268,41 @@ impl Publisher {
         }
     }
 
+    /// From when another cut may be offered, if nothing but time stands in the way.
+    pub fn next_cut_at(&self, cx: &Context) -> Option<Time> {
+        if !self.is_writing() && !cx.is_holding() {
+            return Some(Time::default());
+        }
+        let may_overlap = cx.view.settings.copies > 1
+            && cx.held.len() < MAX_HELD_COMMITS
+            && cx.held.iter().all(|it| it.is_ahead)
+            && self.writing.iter().all(|(_, batch)| batch.change.is_none())
+            && record::is_commit(&cx.changes)
+            && self.marks.may_go_ahead(cx)
+            && !planted("a commit waits for the one before");
+        may_overlap.then(|| cx.held.back().map_or(Time::default(), |it| it.since + HELD_COMMIT_GAP))
+    }
+
+    /// Offers the witnesses what has been decided, if that is a commit which need not wait for the store. Says whether it did.
+    /// The [next cut](Self::next_cut_at) must be due.
+    pub fn offer_commit(&mut self, cx: &mut Context, now: Time, is_resigning: bool) -> bool {
+        // With no shard in service, a change that decides nothing may begin a handover.
+        let must_save =
+            || !cx.is_holding() && self.must_save(cx, now, is_resigning) && !is_all_released(cx);
+        let is_due = !cx.changes.is_empty() || must_save();
+        if !is_due || !record::is_commit(&cx.changes) || !self.marks.may_go_ahead(cx) {
+            return false;
+        }
+        reached("coordinator: offers a commit that its store lacks");
+        if cx.is_holding() {
+            reached("coordinator: offers a commit before the last is announced");
+        }
+        let change = self.next_change(cx, now, is_resigning);
+        self.offer(cx, now, change, true);
+        cx.write_within(now, Duration::ZERO);
+        true
+    }
+
     /// The next swap, if one is due. The previous one must have succeeded.
     pub fn poll_swap(&mut self, cx: &mut Context, now: Time, is_resigning: bool) -> Option<Swap> {
         if !cx.timers.take(Timer::Write, now) {
@@ -262,51 +311,46 @@ impl Publisher {
         self.requests.health_askers = self.health_askers.take_due(now, cx.gathering_time());
         self.write_for_health_askers(cx, now);
         let mut batch = Batch { requests: std::mem::take(&mut self.requests), ..Batch::default() };
-        let expected = self.stored;
-        let mut swap = Swap { expected, next: expected, puts: Vec::new(), deletes: Vec::new() };
         if !cx.is_holding()
             && (!cx.changes.is_empty()
                 || self.marks.needs_change()
                 || self.must_save(cx, now, is_resigning))
         {
-            swap.next = Revision(expected.0 + 1);
-            let (marking, change, changes) = self.next_change(cx, now, is_resigning, swap.clone());
-            self.backlog.add(change.clone());
-            if record::is_commit(&changes) && self.marks.may_go_ahead(cx) {
-                reached("coordinator: offers a commit that its store lacks");
-                self.offer(cx, now, (marking, change, changes));
-            } else {
-                batch.change = Some((marking, change, changes));
-            }
+            batch.change = Some(self.next_change(cx, now, is_resigning));
         }
+        let (expected, next) = (self.stored, Revision(cx.next_revision.0 - 1));
+        let mut swap = Swap { expected, next, puts: Vec::new(), deletes: Vec::new() };
         let may_lag = batch.change.is_none()
             && cx.config.is_store_shared
             && !is_resigning
             && self.marks.may_keep_alone(cx);
         let credit_bytes = may_lag.then_some(cx.config.store_bytes_per_swap);
-        let early =
-            planted("the note precedes the witnesses").then(|| self.marks.stored().edition());
-        self.backlog.fill(&mut swap, credit_bytes, self.marks.witnessed().or(early));
+        let is_unheld = !cx.is_holding() && planted("announce before the store knows");
+        let early = is_unheld || planted("the note precedes the witnesses");
+        let early = early.then(|| self.marks.stored().edition());
+        self.backlog.fill(&mut swap, credit_bytes, self.marks.witnessed(cx).or(early));
         if !batch.requests.is_empty() {
             batch.requests.round = self.marks.witnesses.begin_lease_round();
         }
         if cx.config.is_store_shared {
             cx.write_within(now, WRITE_EVERY);
-            swap.next = Revision(expected.0 + 1);
+            swap.next = next.max(Revision(expected.0 + 1));
         }
         cx.next_revision = Revision(swap.next.0 + 1);
         (self.writing, self.wrote_at) = (Some((swap.next, batch)), now);
         Some(swap)
     }
 
-    /// Fills `swap` with what has been decided since the last change.
+    /// What has been decided since the last change, which the backlog now has too.
     fn next_change(
         &mut self,
         cx: &mut Context,
         now: Time,
         is_resigning: bool,
-        mut swap: Swap,
     ) -> (Marking, Swap, Vec<Change>) {
+        let (expected, next) = (self.stored, cx.next_revision);
+        let mut swap = Swap { expected, next, puts: Vec::new(), deletes: Vec::new() };
+        cx.next_revision = Revision(next.0 + 1);
         let mut changes = std::mem::take(&mut cx.changes);
         changes.extend(begin_era_of_service(cx, now));
         if changes.iter().any(|change| matches!(change, Change::Shard(..) | Change::Node(..)))
@@ -322,29 +366,32 @@ impl Publisher {
         record::write(&mut swap, &mut self.deltas, state, leader, &marking, &changes);
         self.save(now, is_resigning, &mut swap);
         record::write_marking(&mut swap, &marking, self.marks.stored());
+        self.backlog.add(marking.edition(), swap.clone());
         (marking, swap, changes)
     }
 
     pub fn announce_witnessed(&mut self, cx: &mut Context, now: Time, links: &mut Links) {
-        if self.backlog.needs_swap() && self.marks.witnessed().is_some() {
+        if self.marks.witnessed(cx).is_some_and(|it| self.backlog.needs_swap(it)) {
             cx.write_within(now, Duration::ZERO);
         }
-        if (cx.awaits_store || !self.backlog.knows_newest())
-            && !planted("announce before the store knows")
-        {
-            return;
+        while let Some(step) = self.release(cx, now) {
+            if !step.changes.is_empty() {
+                reached("coordinator: announces a change");
+                cx.view.revision = step.revision;
+                announce(cx, step, links);
+            }
+            self.send_grants(cx, links);
+            announce_fence(cx, now, links);
+            if !cx.changes.is_empty() {
+                cx.write_within(now, Duration::ZERO);
+            }
         }
-        let Some(step) = self.marks.release(cx, now) else { return };
-        if !step.changes.is_empty() {
-            reached("coordinator: announces a change");
-            cx.view.revision = step.revision;
-            announce(cx, step, links);
-        }
-        self.send_grants(cx, links);
-        announce_fence(cx, now, links);
-        if !cx.changes.is_empty() {
-            cx.write_within(now, Duration::ZERO);
-        }
+    }
+
+    fn release(&mut self, cx: &mut Context, now: Time) -> Option<Step> {
+        let is_known = !cx.awaits_store && self.backlog.is_known(cx.held.front()?.edition);
+        (is_known || planted("announce before the store knows"))
+            .then(|| self.marks.release(cx, now))?
     }
 
     pub fn send_grants(&mut self, cx: &mut Context, links: &mut Links) {

@@ -1,25 +1,28 @@
-//! The record's two large parts, each kept as a *base* and the *deltas* that came after it.
+//! The record's three large parts, each kept as a *base* and the *deltas* that came after it.
 //!
-//! The cut's positions and the layout grow with the cluster, and most changes touch little of them. So
+//! The cut's positions, the layout and the mirrors' streams grow with the cluster, and most changes touch little of them. So
 //! a change adds an entry, `cut/0`, `cut/1` and so on, with only the shards that it touched. Once those
 //! would be about as heavy as the base, or are many, the base is written again and they are deleted. A change then
-//! costs two or three times its own size, and never more than the base. Every claim writes both bases.
+//! costs two or three times its own size, and never more than the base. Every claim writes the bases.
+
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Cut, NodeId, Position, ShardId};
-use tidemark_proto::{Layout, Node, Placement, View};
+use tidemark_dpr::{Cut, MirrorStream, NodeId, Position, ShardId};
+use tidemark_proto::{Change, Layout, Node, Placement, View};
 
-use super::{CUT, LAYOUT, entry, read};
+use super::{CUT, LAYOUT, STREAMS, entry, read, read_if_any};
 use crate::{Contents, Swap};
 
-/// So that a swap which deletes those of both parts still fits in one of etcd's transactions.
-const MAX_DELTAS: usize = 40;
+/// So that a swap which deletes those of every part still fits in one of etcd's transactions.
+const MAX_DELTAS: usize = 28;
 
 /// The cut, and each position that has moved: how many shards were skipped before it, and the position
 /// with its offset counted from the last one.
 type CutDelta = (Cut, Vec<(usize, Position)>);
+type Streams = BTreeMap<ShardId, MirrorStream>;
 type LayoutDelta = (Vec<(NodeId, Node)>, Vec<(ShardId, Placement)>);
 
 /// What one part's entries weigh.
@@ -65,10 +68,11 @@ impl Part {
     }
 }
 
-/// A leader's knowledge of what its record holds of the two parts.
+/// A leader's knowledge of what its record holds of those parts.
 pub(crate) struct Deltas {
     cut: Part,
     layout: Part,
+    streams: Part,
     positions: Vec<Position>,
     last_layout: Layout,
 }
@@ -80,6 +84,7 @@ impl Deltas {
             cut: Part::new(CUT, 100, &(&view.frontier.cut, positions)),
             // It is the larger, and a witness that joins is sent the whole record.
             layout: Part::new(LAYOUT, 50, &view.layout),
+            streams: Part::new(STREAMS, 100, &view.streams),
             positions: positions.to_vec(),
             last_layout: view.layout.clone(),
         }
@@ -97,6 +102,18 @@ impl Deltas {
         }
         let delta: CutDelta = (cut.clone(), moved);
         self.cut.write(swap, &delta, &(cut, positions));
+    }
+
+    pub(super) fn write_streams(&mut self, swap: &mut Swap, changes: &[Change], all: &Streams) {
+        let mut delta = Streams::new();
+        for change in changes {
+            if let Change::Streams(streams) = change {
+                delta.extend(streams.iter().copied());
+            }
+        }
+        if !delta.is_empty() {
+            self.streams.write(swap, &delta, all);
+        }
     }
 
     pub(super) fn write_layout(&mut self, swap: &mut Swap, layout: &Layout) {
@@ -148,8 +165,14 @@ pub(super) fn read_layout(contents: &Contents) -> Result<Layout, String> {
     Ok(layout)
 }
 
+pub(super) fn read_streams(contents: &Contents) -> Result<Streams, String> {
+    let mut streams: Streams = read_if_any(contents, STREAMS)?.unwrap_or_default();
+    streams.extend(read_deltas::<Streams>(contents, STREAMS)?.into_iter().flatten());
+    Ok(streams)
+}
+
 pub(super) fn is_delta(name: &str) -> bool {
-    [CUT, LAYOUT].into_iter().any(|part| is_delta_of(part, name))
+    [CUT, LAYOUT, STREAMS].into_iter().any(|part| is_delta_of(part, name))
 }
 
 fn is_delta_of(part: &str, name: &str) -> bool {
@@ -172,9 +195,7 @@ fn no_such_shard(part: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_dpr::{Epoch, Version};
-
-    use tidemark_proto::Change;
+    use tidemark_dpr::{Epoch, Incarnation, Version, WorldLine};
 
     use super::*;
     use crate::record::{self, Record};
@@ -187,7 +208,8 @@ mod tests {
         config.settings.shards = 1000;
         let (mut own, mut store) = (Record::found(&config), Contents::default());
         store.call(StoreRequest::Swap(own.replace(&store)));
-        let (mut deltas, mut bytes) = (Deltas::new(&own.view, &own.positions), 0);
+        let (mut deltas, mut bytes, mut stream_bytes) =
+            (Deltas::new(&own.view, &own.positions), 0, 0);
         for step in 1..=300 {
             // Every hundredth change touches every shard.
             let touched = (step * 7 % 100..1000).step_by(if step % 100 == 0 { 1 } else { 331 });
@@ -197,18 +219,25 @@ mod tests {
                 own.positions[shard.index()] = Position { offset: step % 70, checksum: !step };
                 let at = own.view.layout.shards[shard.index()].clone();
                 changes.push(Change::Shard(shard, Placement { epoch: Epoch(step as u32), ..at }));
+                let (worldline, epoch, mirror) = (WorldLine(1), Epoch(1), Incarnation(!step));
+                let stream = MirrorStream { worldline, epoch, number: step, mirror };
+                changes.push(Change::Streams(vec![(shard, stream)]));
             }
             changes.iter().for_each(|change| own.view.apply(change));
             let mut swap = store.swap_to(&store);
             let Record { view, positions, leader, marking, .. } = &own;
             record::write(&mut swap, &mut deltas, (view, positions), *leader, marking, &changes);
-            bytes += swap.puts.iter().map(|(_, value)| value.len()).sum::<usize>();
+            for (name, value) in &swap.puts {
+                *(if name.starts_with(STREAMS) { &mut stream_bytes } else { &mut bytes }) +=
+                    value.len();
+            }
             store.call(StoreRequest::Swap(swap));
             let read = Record::decode(&store).unwrap();
             assert_eq!((&read.positions, &read.view.layout), (positions, &view.layout));
-            assert_eq!(read.view.frontier, view.frontier);
+            assert_eq!((&read.view.frontier, &read.view.streams), (&view.frontier, &view.streams));
         }
         assert!(bytes < 300 * 1500, "{bytes} bytes, where the bases weigh 20,000");
+        assert!(stream_bytes < 300 * 1000, "{stream_bytes} bytes, where the base weighs 15,000");
 
         let delta = delta_name(CUT, 1);
         store.entries.insert(delta, entry("", &(&own.view.frontier.cut, 0)).1);

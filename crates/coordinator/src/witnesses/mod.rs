@@ -522,7 +522,12 @@ impl Witnesses {
 
     /// Whether the change may be announced.
     pub fn have_synced(&self, marking: &Marking) -> bool {
-        let has_accepted = |it: &Vote| it.accepted == Some(marking.mark.count);
+        self.have_synced_from(marking, marking.mark.count)
+    }
+
+    /// The same for the change with this `count`, since which only commits have led to `marking`.
+    pub fn have_synced_from(&self, marking: &Marking, count: u64) -> bool {
+        let has_accepted = |it: &Vote| it.accepted >= Some(count);
         // Beside an only witness, the other node is one that is about to become a witness.
         let has_second = self.nodes.values().filter(|it| has_accepted(&it.any)).count() > 1
             || planted("a growing cluster confirms alone")
@@ -560,6 +565,11 @@ impl Witnesses {
     pub fn last_accepted(&self, node: NodeId) -> Option<(u64, Time)> {
         let vote = &self.nodes.get(&node)?.any;
         Some((vote.accepted?, vote.accepted_at))
+    }
+
+    /// The link to the worker that was first to accept that.
+    pub fn writer_of(&self, node: NodeId) -> Option<Link> {
+        self.nodes.get(&node).and_then(|it| it.writer.filter(|link| it.peers.contains_key(link)))
     }
 
     /// Whether its disk has given an error, and has accepted nothing since.

@@ -19,6 +19,8 @@ const WRITE_GAP: Duration = Duration::from_millis(5);
 /// Heartbeats' signs leave with the echoes, so these must be frequent.
 const ECHOES_PER_LEASE: u32 = 12;
 pub(crate) const MAX_ECHO_GAP: Duration = Duration::from_millis(50);
+/// Enough that one pause does not make a relay seem slow.
+const ECHOES_PER_AVERAGE: u32 = 40;
 /// A connection is replaced when an echo is this late, in time for signs to get through on the next.
 const SILENT_SHARE_OF_LEASE: u32 = 3;
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
@@ -60,6 +62,8 @@ pub(super) struct Line {
     echo_gap: Duration,
     timeout: Duration,
     unanswered_dials: u32,
+    /// How many echoes have come since it last said how long they take, and their total.
+    round_trips: (u32, Duration),
 }
 
 impl Line {
@@ -80,6 +84,7 @@ impl Line {
             echo_gap,
             timeout: echo_gap + (lease / SILENT_SHARE_OF_LEASE).max(MIN_TIMEOUT),
             unanswered_dials: 0,
+            round_trips: Default::default(),
         }
     }
 
@@ -127,7 +132,8 @@ impl Line {
         self.late.insert(worker, lateness);
     }
 
-    pub fn handle_echo(&mut self, sent: Time) {
+    pub fn handle_echo(&mut self, now: Time, sent: Time) {
+        self.round_trips = (self.round_trips.0 + 1, self.round_trips.1 + (now - sent));
         self.connection.iter_mut().for_each(|connection| connection.echoed = Some(sent));
         self.unanswered_dials = 0;
         self.probe.note_echo();
@@ -171,6 +177,10 @@ impl Line {
             }
             for (worker, lateness) in std::mem::take(&mut self.late) {
                 links.send(link, &NodeToCoordinator::Late(worker, lateness));
+            }
+            if self.round_trips.0 >= ECHOES_PER_AVERAGE {
+                let (count, total) = std::mem::take(&mut self.round_trips);
+                links.send(link, &NodeToCoordinator::RoundTrip(total / count));
             }
             links.send(link, &NodeToCoordinator::Ping(now));
         }

@@ -70,7 +70,7 @@ impl Relay {
             Event::Received(link, _)
                 if self.lines.iter_mut().any(|it| it.probe.handle_answer(link)) => {}
             Event::Received(link, bytes) => match self.lines.iter().position(|it| it.is_on(link)) {
-                Some(line) => self.hear_coordinator(line, link, &bytes),
+                Some(line) => self.hear_coordinator(now, line, link, &bytes),
                 None => self.hear_worker(now, link, &bytes),
             },
         }
@@ -152,10 +152,12 @@ impl Relay {
         self.links.send(link, &CoordinatorToNode::Relaying);
     }
 
-    fn hear_coordinator(&mut self, line: usize, trunk: Link, mut unread: &[u8]) {
+    fn hear_coordinator(&mut self, now: Time, line: usize, trunk: Link, mut unread: &[u8]) {
         while let Some(arrival) = self.channels.read(trunk, &mut unread, &mut self.links) {
             match arrival {
-                Arrival::Frames(link, frame) if link == trunk => self.hear_own(line, trunk, frame),
+                Arrival::Frames(link, frame) if link == trunk => {
+                    self.hear_own(now, line, trunk, frame)
+                }
                 Arrival::Frames(channel, frames) => self.pass_on(line, channel, frames),
                 Arrival::Shared(channel, frames) => self.pass_on(line, channel, &frames),
                 Arrival::Opened { .. } | Arrival::Forward(_) => unreachable!("it dialled"),
@@ -173,7 +175,7 @@ impl Relay {
         }
     }
 
-    fn hear_own(&mut self, line: usize, trunk: Link, frame: &[u8]) {
+    fn hear_own(&mut self, now: Time, line: usize, trunk: Link, frame: &[u8]) {
         match Frames(frame).next_message() {
             Some(CoordinatorToNode::Coordinators(_, addresses)) => {
                 for address in addresses {
@@ -183,7 +185,7 @@ impl Relay {
                 }
             }
             Some(CoordinatorToNode::Echo(sent)) => {
-                self.lines[line].handle_echo(sent);
+                self.lines[line].handle_echo(now, sent);
                 self.answer_signs(sent);
             }
             _ => self.close(trunk),

@@ -317,11 +317,7 @@ impl Uplink {
 
     fn open_route(&mut self, now: Time, index: usize, links: &mut Links) -> Link {
         let Route { coordinator, dialled, way, .. } = self.routes[index];
-        let link = match way {
-            Way::Relayed => connect_via(links, dialled, coordinator),
-            Way::Direct | Way::Probe => links.connect(dialled),
-        };
-        links.set_class(link, Class::Control);
+        let link = connect(links, dialled, coordinator);
         if way != Way::Direct {
             links.send(link, &NodeToCoordinator::Ping(now));
         }
@@ -336,11 +332,12 @@ impl Uplink {
         let route = &mut self.routes[index];
         let is_leaders = route.link.is_some() && route.link == self.leader;
         let next = is_leaders.then(|| route.poll_trial(now, &self.relays)).flatten();
-        if let Some((over, _)) = route.trial.take_if(|_| next.is_some() || !is_leaders) {
+        let is_over = next.is_some() || !is_leaders || !route.wants_another_way(now);
+        if let Some((over, _)) = route.trial.take_if(|_| is_over) {
             links.close(over);
         }
         if let Some(relay) = next {
-            let link = connect_via(links, relay, self.routes[index].coordinator);
+            let link = connect(links, relay, self.routes[index].coordinator);
             links.send(link, &NodeToCoordinator::Ping(now));
             self.routes[index].trial = Some((link, relay));
         }
@@ -358,8 +355,8 @@ impl Uplink {
         let view = view.filter(|_| self.leader == Some(link));
         let lease = view.map(|view| view.settings.lease);
         let is_left = lease.is_some_and(|it| self.lag.handle_echo(now, sent, it, has_relays));
-        if let Some(direct) = self.routes.iter_mut().find_map(|it| it.end_trial(now, link)) {
-            self.close(now, direct, links);
+        if let Some(replaced) = self.routes.iter_mut().find_map(|it| it.end_trial(now, link)) {
+            self.close(now, replaced, links);
             self.events.push_back(UplinkEvent::Join(link));
         }
         self.route_of(link).into_iter().for_each(|route| route.handle_echo(now));
@@ -454,6 +451,8 @@ impl Uplink {
                 self.handle_grant(now, renewal, view?.settings.lease);
                 return Some(message);
             }
+            CoordinatorToNode::LeaveRelay => self.route_of(link)?.reroute(now, Way::Relayed),
+            CoordinatorToNode::GoDirect => self.route_of(link)?.reroute(now, Way::Direct),
             CoordinatorToNode::Noted => self.unanswered_since = None,
             CoordinatorToNode::Highest(of, _)
             | CoordinatorToNode::MayEnd(of, ..)
@@ -573,9 +572,12 @@ impl Uplink {
     }
 }
 
-fn connect_via(links: &mut Links, relay: SocketAddr, coordinator: SocketAddr) -> Link {
-    let link = links.connect(relay);
+/// `dialled` is a relay, or the coordinator itself.
+fn connect(links: &mut Links, dialled: SocketAddr, coordinator: SocketAddr) -> Link {
+    let link = links.connect(dialled);
     links.set_class(link, Class::Control);
-    links.send(link, &NodeToCoordinator::Via(coordinator));
+    if dialled != coordinator {
+        links.send(link, &NodeToCoordinator::Via(coordinator));
+    }
     link
 }

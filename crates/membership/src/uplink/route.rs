@@ -6,7 +6,8 @@
 //!
 //! The fault is theirs if they do not answer, or if they cannot reach a coordinator that this worker
 //! can. A *probe* finds that out: a direct link that asks only for echoes, and does not join.
-//! A *trial* is the same through a relay. A direct link to the leader is kept until one succeeds.
+//! A *trial* is the same through a relay. A direct link to the leader is kept until one succeeds, and so is
+//! one through a relay that the leader finds slow. The leader may also ask for a direct link, which gets a trial too.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -72,8 +73,10 @@ pub(super) struct Route {
     echo_at: Option<Time>,
     /// When a link that passes the relays over is given up, or the next trial begins.
     unrelayed_until: Option<Time>,
-    /// With its relay.
+    /// With where it was dialled to.
     pub trial: Option<(Link, SocketAddr)>,
+    /// The way that the leader would have it take instead of its relay, and until when it tries that.
+    wanted: Option<(Way, Time)>,
     /// How many there have been since a relay last brought an echo.
     trials: u32,
 }
@@ -98,6 +101,7 @@ impl Route {
             echo_at: None,
             unrelayed_until: None,
             trial: None,
+            wanted: None,
             trials: 0,
         }
     }
@@ -148,9 +152,28 @@ impl Route {
         self.echo_at.take_if(|at| *at <= now).and(self.link)
     }
 
-    /// The relay to put on trial, if it is time for the next. Only for the link to the leader, since
+    /// The leader would have it take this `way`: another relay, or none. Each such word is good for one trial.
+    pub fn reroute(&mut self, now: Time, way: Way) {
+        match (self.way, way) {
+            (Way::Relayed, _) => self.wanted = Some((way, now + TRIAL_TIMEOUT)),
+            (Way::Direct, Way::Direct) => self.unrelayed_until = Some(now + UNRELAYED_FOR),
+            _ => {}
+        }
+    }
+
+    /// Whether a trial may go on.
+    pub fn wants_another_way(&self, now: Time) -> bool {
+        self.way == Way::Direct || self.wanted.is_some_and(|(_, by)| now < by)
+    }
+
+    /// The relay or the coordinator to put on trial, if it is time for the next. Only for the link to the leader, since
     /// commits would stop while it was made again through a relay that is still down.
     pub fn poll_trial(&mut self, now: Time, relays: &[SocketAddr]) -> Option<SocketAddr> {
+        if let Some((way, _)) = self.wanted.filter(|it| now < it.1 && self.trial.is_none()) {
+            let next =
+                if way == Way::Direct { self.coordinator } else { self.next_in_turn(relays) };
+            return Some(next).filter(|&it| it != self.dialled);
+        }
         self.unrelayed_until.filter(|&until| self.way == Way::Direct && until <= now)?;
         self.unrelayed_until = Some(now + TRIAL_TIMEOUT);
         if self.trials == NOTABLE_TRIALS {
@@ -161,17 +184,25 @@ impl Route {
             );
         }
         self.trials = self.trials.saturating_add(1);
+        Some(self.next_in_turn(relays))
+    }
+
+    fn next_in_turn(&mut self, relays: &[SocketAddr]) -> SocketAddr {
         self.next_relay += 1;
-        Some(relays[(self.next_relay - 1) % relays.len()])
+        relays[(self.next_relay - 1) % relays.len()]
     }
 
     /// If `link` is the trial, its echo makes it the route's link. Returns the one that it replaces.
     pub fn end_trial(&mut self, now: Time, link: Link) -> Option<Link> {
         self.link?;
-        let (_, relay) = self.trial.take_if(|(trial, _)| *trial == link)?;
-        reached("worker: goes back to a relay that has passed its trial");
-        (self.way, self.dialled, self.unrelayed_until) = (Way::Relayed, relay, None);
-        self.redial_at = Some(now + FIRST_RELAYED_REDIAL);
+        self.dialled = self.trial.take_if(|(trial, _)| *trial == link)?.1;
+        (self.way, self.unrelayed_until) = if self.dialled == self.coordinator {
+            (Way::Direct, Some(now + UNRELAYED_FOR))
+        } else {
+            reached("worker: goes back to a relay that has passed its trial");
+            (Way::Relayed, None)
+        };
+        (self.redial_at, self.wanted) = (Some(now + FIRST_RELAYED_REDIAL), None);
         self.link.replace(link)
     }
 
@@ -212,7 +243,7 @@ impl Route {
             (self.is_probed, self.dead_ends) = (false, DEAD_ENDS_PER_PROBE - 1);
         }
         (self.way, self.probe_echoes, self.echo_at) = (self.next_way(relays.len()), 0, None);
-        self.echo_by = None;
+        (self.echo_by, self.wanted) = (None, None);
         self.answer_by = (self.way == Way::Relayed).then_some(now + TAKEOVER_TIMEOUT);
         let first = if self.way == Way::Direct { FIRST_REDIAL } else { FIRST_RELAYED_REDIAL };
         self.redial_at = Some(now + first * (1 << self.dials.min(MAX_REDIAL_DOUBLINGS)));

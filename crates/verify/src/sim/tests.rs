@@ -41,6 +41,7 @@ mod busy_disks;
 mod chains;
 mod cluster_clients;
 mod cold_starts;
+mod commit_times;
 mod compaction;
 mod demand;
 mod disputes;

@@ -63,12 +63,12 @@ impl Commits {
     }
 
     pub fn search_due(&self, cx: &Context) -> Option<Time> {
-        cx.unsearched_since.filter(|_| !cx.is_holding()).map(|_| self.search_at)
+        cx.unsearched_since.map(|_| self.search_at)
     }
 
     /// Looks for a later cut, if that is due.
     pub fn search(&mut self, cx: &mut Context, now: Time) {
-        let is_due = !cx.is_holding() && now >= self.search_at;
+        let is_due = now >= self.search_at;
         let Some(since) = cx.unsearched_since.filter(|_| is_due) else { return };
         self.search_at = now + MIN_SEARCH_GAP;
         // A level cut travels as one number. A ragged one is long, and soon overtaken.

@@ -257,7 +257,7 @@ fn awaits_dead_replica_host(cx: &Context, now: Time, shard: ShardId) -> bool {
 }
 
 /// The higher, if two are in the middle.
-fn median<T: Copy + Default + Ord>(values: impl Iterator<Item = T>) -> T {
+pub(super) fn median<T: Copy + Default + Ord>(values: impl Iterator<Item = T>) -> T {
     let mut values: Vec<_> = values.collect();
     values.sort_unstable();
     values.get(values.len() / 2).copied().unwrap_or_default()

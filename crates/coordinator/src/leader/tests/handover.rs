@@ -26,6 +26,6 @@ fn a_handover_stands_though_the_store_takes_longer_than_a_review() {
     assert_eq!(first.witnesses, nodes().collect());
     marks.review(cx, now, true);
     let step = Step { revision: swap.next, changes: Vec::new(), fenced: cx.view.frontier.fenced };
-    marks.hold(cx, now.time, (first, swap), step);
+    marks.hold(cx, now.time, (first, swap), step, false);
     assert_eq!(marks.next(cx, now.time, true).witnesses, nodes().collect(), "it is undone");
 }
