@@ -84,7 +84,7 @@ struct Times {
 }
 
 fn is_slow(host: Host) -> bool {
-    host % SLOW_EVERY == SLOW_EVERY / 2 && std::env::var("NOSLOW").is_err()
+    host % SLOW_EVERY == SLOW_EVERY / 2
 }
 
 impl Crowd {
@@ -108,7 +108,7 @@ impl Crowd {
             store_bytes_per_swap: 0,
             max_latency_us: 1000,
             max_disk_us: 3000,
-            max_store_us: std::env::var("STORE").map_or(16_000, |it| it.parse().unwrap()),
+            max_store_us: 16_000,
             retune: |_| Tuning::default(),
             ..drawn
         };
@@ -204,31 +204,4 @@ fn workers_leave_a_relay_on_a_slow_machine() {
 #[test]
 fn witnesses_use_no_relay() {
     gains("witnesses use relays", || with_relays(|_| {}));
-}
-
-/// For the journal: `NODES=128 cargo test -p tidemark-verify --lib commit_times -- --ignored --nocapture`.
-#[test]
-#[ignore = "it only prints figures"]
-fn print_commit_times() {
-    let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
-    let (nodes, without) = (number("NODES", 48), std::env::var("PLANT").ok().map(|it| &*it.leak()));
-    for seed in 0..3 {
-        let (times, reached) = probe::observe(without, || {
-            let crowd = &mut Crowd::new(seed, nodes, number("RELAYS", 0) > 0);
-            crowd.play(number("WARM_MS", 2000) as u64);
-            let sends = crowd.world.env.network.sends;
-            let log = tracing_subscriber::fmt().with_max_level(tracing::Level::INFO).finish();
-            let _guard = (number("LOG", 0) > 0).then(|| tracing::subscriber::set_default(log));
-            (crowd.play(10_000), crowd.world.env.network.sends - sends)
-        });
-        let count = |it| reached.get(it).copied().unwrap_or(0);
-        let counts = [
-            "coordinator: announces a change",
-            "coordinator: has a worker leave a slow relay",
-            "coordinator: finds a machine sick",
-            "mirrors: an offer is taken",
-        ]
-        .map(count);
-        println!("seed {seed}: {times:?}, {counts:?}");
-    }
 }
