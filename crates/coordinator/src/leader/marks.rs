@@ -247,7 +247,7 @@ impl Marks {
         let is_synced = self.witnessed(cx).is_some()
             || planted("announce before the witnesses")
             || planted("announce before it is durable");
-        let Held { step, edition, .. } = cx.held.pop_front_if(|_| is_synced)?;
+        let Held { step, edition, .. } = is_synced.then(|| cx.held.pop_front())??;
         (self.announced, self.announced_disks) = (edition, self.stored.disks.clone());
         if step.changes.iter().any(|change| matches!(change, Change::Cut(_))) {
             self.unnamed_since = Some(now);

@@ -56,7 +56,8 @@ impl Program for Load {
             self.uncommitted.extend(session.after().map(|at| (at, env.now)));
             self.thinking.push_back((env.now + THINK, session));
         }
-        while let Some((_, session)) = self.thinking.pop_front_if(|it| it.0 <= env.now) {
+        while self.thinking.front().is_some_and(|it| it.0 <= env.now) {
+            let (_, session) = self.thinking.pop_front().unwrap();
             self.submit(now, session, env.dice.within(0..self.keys.len()));
         }
         if let Some(cut) = self.core.view().map(|view| &view.frontier.cut) {
