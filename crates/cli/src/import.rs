@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use tidemark_import::{ConnectionInfo, Options, Pass};
+use tidemark_import::{ClientCertificate, ConnectionInfo, Options, Pass};
 use tidemark_node::read_password;
 
 use crate::target::Target;
@@ -17,6 +17,12 @@ pub struct Args {
     /// A file with the source's password
     #[arg(long, value_name = "FILE")]
     source_password_file: Option<PathBuf>,
+    /// A certificate in PEM, for a source or a master that asks its clients for one
+    #[arg(long, value_name = "FILE", requires = "source_key")]
+    source_cert: Option<PathBuf>,
+    /// That certificate's key
+    #[arg(long, value_name = "FILE", requires = "source_cert")]
+    source_key: Option<PathBuf>,
     /// Where the source's database 0 goes. Choose 1 for an application that expects one server
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = 0..16)]
     database: i64,
@@ -42,6 +48,9 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let options = Options {
         source: server(&args.source, args.source_password_file.as_deref())?,
+        source_certificate: (args.source_cert.as_deref().zip(args.source_key.as_deref()))
+            .map(|(cert, key)| ClientCertificate::read(cert, key))
+            .transpose()?,
         target: match &args.to {
             Some(url) => server(url, args.to_password_file.as_deref())?,
             None => durable_port(&args.target)?,

@@ -45,6 +45,7 @@ fn import(cluster: &Cluster, words: &str) -> (bool, String) {
 
 fn options(redis: &Redis, cluster: &Cluster) -> tidemark_import::Options {
     tidemark_import::Options {
+        source_certificate: None,
         source: format!("redis://{}", redis.address).parse().unwrap(),
         target: format!("redis://127.0.0.1:{}", cluster.ports.first + 5).parse().unwrap(),
         database: 0,

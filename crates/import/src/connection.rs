@@ -7,12 +7,14 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use redis::{ConnectionAddr, Parser, Value};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use socket2::Socket;
 use tidemark_runtime::{TextFile, tls_provider};
@@ -25,13 +27,35 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 trait Stream: Read + Write + Send {}
 impl<T: Read + Write + Send> Stream for T {}
 
+/// What is shown to a server that asks its clients for a certificate.
+#[derive(Clone)]
+pub struct ClientCertificate(Arc<SingleCertAndKey>);
+
+impl ClientCertificate {
+    /// From two PEM files.
+    pub fn read(cert: &Path, key: &Path) -> anyhow::Result<ClientCertificate> {
+        let failed = || format!("cannot use {} with {}", cert.display(), key.display());
+        let read = || {
+            let [cert, key] = [TextFile::read_lossy(cert)?, TextFile::read_lossy(key)?];
+            let chain =
+                CertificateDer::pem_slice_iter(cert.as_bytes()).collect::<Result<_, _>>()?;
+            let key = PrivateKeyDer::from_pem_slice(key.as_bytes())?;
+            anyhow::Ok(CertifiedKey::from_der(chain, key, &tls_provider())?)
+        };
+        Ok(ClientCertificate(Arc::new(read().with_context(failed)?.into())))
+    }
+}
+
 pub struct Connection {
     stream: Box<dyn Stream>,
     parser: Parser,
 }
 
 impl Connection {
-    pub fn open(address: &ConnectionAddr) -> anyhow::Result<Connection> {
+    pub fn open(
+        address: &ConnectionAddr,
+        certificate: Option<&ClientCertificate>,
+    ) -> anyhow::Result<Connection> {
         let stream: Box<dyn Stream> = match address {
             ConnectionAddr::Tcp(host, port) => Box::new(connect(host, *port)?),
             ConnectionAddr::TcpTls { insecure: true, .. } => {
@@ -42,7 +66,11 @@ impl Connection {
                     .with_safe_default_protocol_versions()?
                     .with_root_certificates(authorities()?);
                 let name = ServerName::try_from(host.clone())?;
-                let tls = ClientConnection::new(config.with_no_client_auth().into(), name)?;
+                let config = match certificate {
+                    Some(ClientCertificate(own)) => config.with_client_cert_resolver(own.clone()),
+                    None => config.with_no_client_auth(),
+                };
+                let tls = ClientConnection::new(config.into(), name)?;
                 Box::new(StreamOwned::new(tls, connect(host, *port)?))
             }
             ConnectionAddr::Unix(path) => {

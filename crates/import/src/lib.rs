@@ -24,6 +24,7 @@ use anyhow::{Context, anyhow, ensure};
 pub use redis::ConnectionInfo;
 use tidemark_command::Database;
 
+pub use self::connection::ClientCertificate;
 use self::contents::{Contents, DEADLINE_TOLERANCE_MS, now_ms, read};
 use self::libraries::Libraries;
 use self::own_keys::OwnKeys;
@@ -36,6 +37,8 @@ const WRITTEN_BY_ANOTHER: &str =
 
 pub struct Options {
     pub source: ConnectionInfo,
+    /// For the source, and for the servers that it names.
+    pub source_certificate: Option<ClientCertificate>,
     /// A gateway's durable port.
     pub target: ConnectionInfo,
     /// Where the source's database 0 goes. The others keep their numbers.
@@ -82,7 +85,8 @@ pub fn first_to_serve(gateways: Vec<ConnectionInfo>) -> anyhow::Result<Connectio
     for gateway in gateways {
         let sender = sender.clone();
         thread::spawn(move || {
-            let size = Server::connect(&gateway).and_then(|mut it| it.call(words![b"DBSIZE"]));
+            let size =
+                Server::connect(&gateway, None).and_then(|mut it| it.call(words![b"DBSIZE"]));
             sender.send(size.map(|_: u64| gateway)).ok();
         });
     }
@@ -109,11 +113,12 @@ pub fn import(options: &Options, mut progress: impl FnMut(&Pass)) -> anyhow::Res
         "the target's URL names database {to}, but every database is copied. Leave out /{to}, and to \
          put the source's database 0 there, add --database {to}"
     );
-    let mut target = Server::connect(&options.target).context("cannot reach Tidemark")?;
+    let mut target = Server::connect(&options.target, None).context("cannot reach Tidemark")?;
     let port = target.setting("durable-port")?.context("the target is not a Tidemark gateway")?;
     let is_durable = options.target.addr.to_string().ends_with(&format!(":{port}"));
     ensure!(is_durable, "the target must be a gateway's durable port, which is {port}");
-    let mut sources = Sources::connect(&options.source).context("cannot read the source")?;
+    let mut sources = Sources::connect(&options.source, options.source_certificate.as_ref())
+        .context("cannot read the source")?;
     ensure!(
         sources.masters[0].info("tidemark_version")?.is_none(),
         "the source is a Tidemark cluster; use `tidemark backup` and `tidemark restore`"

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, bail, ensure};
 use redis::{ConnectionAddr, ConnectionInfo, FromRedisValue, Value, from_owned_redis_value};
 
-use crate::connection::Connection;
+use crate::connection::{ClientCertificate, Connection};
 use crate::sibling::{self, HostAndPort};
 
 /// How many keys or elements are asked for, or written, with one command.
@@ -26,6 +26,7 @@ pub(crate) use words;
 pub struct Server {
     connection: Connection,
     address: ConnectionInfo,
+    certificate: Option<ClientCertificate>,
     database: u32,
     /// Names the server's process, if the connection may be made again.
     run_id: Option<String>,
@@ -35,11 +36,15 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn connect(address: &ConnectionInfo) -> anyhow::Result<Server> {
+    pub fn connect(
+        address: &ConnectionInfo,
+        certificate: Option<&ClientCertificate>,
+    ) -> anyhow::Result<Server> {
         let failed = || format!("cannot connect to {}", address.addr);
         let mut server = Server {
-            connection: Connection::open(&address.addr).with_context(failed)?,
+            connection: Connection::open(&address.addr, certificate).with_context(failed)?,
             address: address.clone(),
+            certificate: certificate.cloned(),
             database: 0,
             run_id: None,
             has_exact_deadlines: false,
@@ -78,8 +83,19 @@ impl Server {
 
     /// For a server that is only read. Redis may close an idle connection, and what was under way is
     /// then sent again on another.
-    pub fn connect_to_read(address: &ConnectionInfo) -> anyhow::Result<Server> {
-        let mut server = Server::connect(address)?;
+    pub fn connect_to_read(
+        address: &ConnectionInfo,
+        certificate: Option<&ClientCertificate>,
+    ) -> anyhow::Result<Server> {
+        let mut server = Server::connect(address, certificate).map_err(|error| {
+            match format!("{error:#}").contains("CertificateRequired") {
+                true => error.context(format!(
+                    "{} asks for a certificate; give --source-cert and --source-key",
+                    address.addr
+                )),
+                false => error,
+            }
+        })?;
         server.run_id = server.info("run_id")?;
         Ok(server)
     }
@@ -97,7 +113,7 @@ impl Server {
 
     /// A server that has restarted may have lost keys, whose only copies the target then has.
     fn reconnect(&mut self) -> anyhow::Result<()> {
-        let mut new = Server::connect(&self.address)?;
+        let mut new = Server::connect(&self.address, self.certificate.as_ref())?;
         ensure!(
             new.info("run_id")? == self.run_id,
             "{} has restarted or been replaced. Check that it has its data, and run this again",
@@ -116,7 +132,10 @@ impl Server {
         is_said_to_be_plain: bool,
     ) -> anyhow::Result<Server> {
         let addr = sibling::address(&self.address, place, is_said_to_be_plain, sibling::is_plain)?;
-        Server::connect_to_read(&ConnectionInfo { addr, ..self.address.clone() })
+        Server::connect_to_read(
+            &ConnectionInfo { addr, ..self.address.clone() },
+            self.certificate.as_ref(),
+        )
     }
 
     /// One reply for each command. A command's own error is a [`Value`].

@@ -35,7 +35,7 @@ pub fn address(
 
 /// A plain port answers, if only to ask for the password. One that has TLS closes the connection.
 pub fn is_plain(address: &ConnectionAddr) -> anyhow::Result<bool> {
-    match Connection::open(address)?.exchange(&redis::cmd("PING").get_packed_command(), 1) {
+    match Connection::open(address, None)?.exchange(&redis::cmd("PING").get_packed_command(), 1) {
         Err(error) if error.downcast_ref().is_some_and(RedisError::is_timeout) => Err(error),
         outcome => Ok(outcome.is_ok()),
     }

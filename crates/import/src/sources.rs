@@ -7,7 +7,9 @@ use anyhow::{Context, bail, ensure};
 use redis::{ConnectionAddr, ConnectionInfo};
 use tidemark_command::slot_of;
 
+use crate::connection::ClientCertificate;
 use crate::server::{Server, Words, words};
+use crate::sibling::{self, HostAndPort};
 
 const SLOTS: u16 = 16384;
 /// A replica has half a minute to catch up. It is counted in steps, so that a pause takes only one.
@@ -25,8 +27,11 @@ pub struct Sources {
 }
 
 impl Sources {
-    pub fn connect(address: &ConnectionInfo) -> anyhow::Result<Sources> {
-        let mut first = Server::connect_to_read(address)?;
+    pub fn connect(
+        address: &ConnectionInfo,
+        certificate: Option<&ClientCertificate>,
+    ) -> anyhow::Result<Sources> {
+        let mut first = Server::connect_to_read(address, certificate)?;
         let Some(ranges) = first.cluster_slots()? else {
             return Ok(Sources {
                 masters: vec![first],
@@ -39,6 +44,7 @@ impl Sources {
             "{} knows of no slots; name a master of the cluster",
             address.addr
         );
+        require_tls_ports(&mut first, &ranges[0].1)?;
         let is_local = matches!(address.addr, ConnectionAddr::Unix(_));
         let is_plain = is_local && first.is_off("tls-cluster");
         let (mut places, mut masters, mut slots) = (Vec::new(), Vec::new(), BTreeMap::new());
@@ -111,6 +117,20 @@ impl Sources {
     fn master_of_slot(&self, slot: u16) -> usize {
         self.slots.range(slot..).next().map_or(0, |(_, &master)| master)
     }
+}
+
+/// With `tls-cluster no`, Redis 7.0 lists only plain ports, even over TLS. They would never answer a handshake,
+/// and the data must not go in the clear unless the operator asks for that.
+fn require_tls_ports(named: &mut Server, (host, port): &HostAndPort) -> anyhow::Result<()> {
+    let ConnectionAddr::TcpTls { host: named_host, .. } = named.address() else { return Ok(()) };
+    let listed =
+        ConnectionAddr::Tcp(if host.is_empty() { named_host } else { host }.clone(), *port);
+    ensure!(
+        !(named.is_off("tls-cluster") && sibling::is_plain(&listed).is_ok_and(|it| it)),
+        "this cluster lists only its plain ports. Set `tls-cluster yes` there, or name \
+         redis://{listed} to copy it without TLS"
+    );
+    Ok(())
 }
 
 /// What one node says in `CLUSTER NODES`.

@@ -10,6 +10,9 @@ use crate::server::{Fields, Pages, Server, Words, field, parse, words};
 
 /// How far an idle time may be off, beyond the time that it took to read.
 const IDLE_TOLERANCE_MS: u64 = 1000;
+/// When an entry that `XNACK` gave back counts as delivered, so that any consumer may claim it at once.
+/// It is a day after 1970 began, since an idle time must not reach further back by the target's clock.
+const GIVEN_BACK_AT_MS: u64 = 24 * 60 * 60 * 1000;
 
 type Id = (u64, u64);
 
@@ -65,6 +68,11 @@ fn by_id(
     Ok(all)
 }
 
+/// Redis gives an idle time of -1 for an entry that was given back.
+fn delivered_ms(now_ms: u64, idle_ms: i64) -> u64 {
+    u64::try_from(idle_ms).map_or(GIVEN_BACK_AT_MS, |idle_ms| now_ms.saturating_sub(idle_ms))
+}
+
 /// `info` is the reply to `XINFO STREAM`.
 pub fn read(server: &mut Server, key: &[u8], mut info: Fields) -> anyhow::Result<Contents> {
     let entries = by_id(server, |from, count| words![b"XRANGE", key, from, b"+", b"COUNT", count])?;
@@ -86,19 +94,22 @@ pub fn read(server: &mut Server, key: &[u8], mut info: Fields) -> anyhow::Result
         }
         for mut consumer in server.call::<Vec<Fields>>(words![b"XINFO", b"CONSUMERS", key, name])? {
             let consumer: Vec<u8> = field(&mut consumer, "name")?;
-            groups.push(words![b"XGROUP", b"CREATECONSUMER", key, name, consumer]);
+            // Entries that were given back have no consumer in Redis, and this one in their copies.
+            if !consumer.is_empty() {
+                groups.push(words![b"XGROUP", b"CREATECONSUMER", key, name, consumer]);
+            }
         }
         let pending = |from, count| words![b"XPENDING", key, name, from, b"+", count];
         let (asked_ms, pending, answered_ms) = (now_ms(), by_id(server, pending)?, now_ms());
         for (id, rest) in pending {
-            let (consumer, idle_ms, deliveries): (Vec<u8>, u64, u64) = parse(Value::Array(rest))?;
+            let (consumer, idle_ms, deliveries): (Vec<u8>, i64, u64) = parse(Value::Array(rest))?;
             let claim = words![b"XCLAIM", key, name, consumer, b"0", text(id), b"JUSTID"];
             let force = words![b"FORCE", b"RETRYCOUNT", deliveries.to_string()];
             groups.push([claim.clone(), force].concat());
             // Claiming a deleted entry again would drop it from the group.
             if entries.entry(id).or_default().is_some() {
                 let [earliest_ms, latest_ms] =
-                    [asked_ms, answered_ms].map(|it| it.saturating_sub(idle_ms));
+                    [asked_ms, answered_ms].map(|now_ms| delivered_ms(now_ms, idle_ms));
                 contents.deliveries.push(Delivery { claim, earliest_ms, latest_ms });
             }
         }
@@ -133,4 +144,20 @@ pub fn read(server: &mut Server, key: &[u8], mut info: Fields) -> anyhow::Result
         contents.counters.insert(0, [words![b"XSETID", key, last], counters].concat());
     }
     Ok(contents)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_that_was_given_back_is_copied_as_idle_for_decades_and_then_matches_its_copy() {
+        let read = |idle_ms| {
+            let at = delivered_ms(now_ms(), idle_ms);
+            Delivery { claim: Words::new(), earliest_ms: at, latest_ms: at }
+        };
+        let idle_ms: i64 = parse(Value::BulkString(read(-1).into_command().remove(1))).unwrap();
+        assert!((50 * 365 * 86_400_000..now_ms() as i64).contains(&idle_ms));
+        assert!(read(idle_ms).matches(&read(-1)));
+    }
 }

@@ -1,8 +1,7 @@
-# Expected to fail: open bug E200.
 """Promise: `import` copies a replica that has caught up, and asks its master "with the same credentials" (operations.md; P181).
 
 Trigger: the replica is named by its plain port, and follows its master over TLS. The master has Redis's default, `tls-auth-clients yes`.
-In the control it asks for no certificate.
+The import must say that it needs one, and then work with one. In the control the master asks for no certificate.
 """
 
 import os
@@ -22,5 +21,8 @@ replica = redis_server(7001, "--replicaof", "127.0.0.1", 7100, "--tls-replicatio
 master("SET", "gold", 100)
 need(until(lambda: replica("GET", "gold") == b"100", 30), "the replica did not catch up")
 status, words = fleet.run("import", "127.0.0.1:7001")
-need(status == 0 or "is a replica" in words, words)
-finish(status != 0, words)
+if not CONTROL:
+    if status == 0 or "--source-cert" not in words:
+        finish(True, f"with no certificate: {words}")
+    status, words = fleet.run("import", "127.0.0.1:7001", "--source-cert", f"{pki}/tidemark.pem", "--source-key", f"{pki}/tidemark.key")
+finish(status != 0 or fleet.client()("GET", "gold") != b"100", words)

@@ -1,8 +1,7 @@
-# Expected to fail: open bug E201.
 """Promise: `import` "copies one server or every master of a cluster" (operations.md; P181).
 
 Trigger: a cluster of Redis 7.0 serves clients with TLS too, has the default `tls-cluster no`, and is named by `rediss://`.
-In the control it is named by its plain port.
+The import must not copy in the clear, and must give a name that works. In the control it is named by its plain port.
 """
 
 import os
@@ -22,6 +21,9 @@ master("CLUSTER", "ADDSLOTSRANGE", 0, 16383)
 need(until(lambda: b"cluster_state:ok" in master("CLUSTER", "INFO"), 30), "the Redis Cluster did not form")
 need(TlsClient(7100, "127.0.0.1", 30)("CLUSTER", "SLOTS")[0][2][1] == 7000, "this Redis lists its TLS port")
 master("SET", "gold", 100)
-status, words = fleet.run("import", "127.0.0.1:7000" if CONTROL else "rediss://127.0.0.1:7100")
-need(status == 0 or "127.0.0.1:7000" in words, words)
-finish(status != 0, words)
+if not CONTROL:
+    status, words = fleet.run("import", "rediss://127.0.0.1:7100")
+    if status == 0 or "silent" in words or "redis://127.0.0.1:7000" not in words:
+        finish(True, words)
+status, words = fleet.run("import", "redis://127.0.0.1:7000")
+finish(status != 0 or fleet.client()("GET", "gold") != b"100", words)

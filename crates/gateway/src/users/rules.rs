@@ -68,7 +68,14 @@ impl User {
             ("resetchannels", _) => self.channels.clear(),
             ("reset", _) => *self = User::default(),
             (_, ">") => self.apply(&format!("#{}", hash(rest.as_bytes())))?,
-            ("sanitize-payload" | "skip-sanitize-payload", _) => {}
+            ("sanitize-payload" | "skip-sanitize-payload" | "alldbs", _) => {}
+            (lower, _) if lower == "resetdbs" || lower.starts_with("db=") => {
+                return Err(
+                    "a user cannot be kept to some databases by this rule; write `-select \
+                            +select|N`, which leaves it database 0 too"
+                        .to_owned(),
+                );
+            }
             (_, "<") => self.apply(&format!("!{}", hash(rest.as_bytes())))?,
             (_, "!") if is_hash => {
                 let at = self.password_hashes.iter().position(|it| it.eq_ignore_ascii_case(rest));
@@ -209,5 +216,23 @@ impl fmt::Display for User {
         self.commands
             .iter()
             .try_for_each(|(allows, target)| write!(f, " {}{target}", sign(*allows)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::users::UserFile;
+
+    #[test]
+    fn a_line_that_valkey_has_saved_is_read_unless_it_limits_the_databases() {
+        let line = |databases| {
+            let rules = "~player:* resetchannels";
+            format!("user game on nopass sanitize-payload {rules} {databases} +@all -@dangerous")
+        };
+        assert!(UserFile::parse(&line("alldbs")).is_ok());
+        for limit in ["db=1,2", "resetdbs"] {
+            let refusal = UserFile::parse(&line(limit)).err().unwrap().to_string();
+            assert!(refusal.contains("+select|N"), "{refusal}");
+        }
     }
 }

@@ -48,7 +48,7 @@ fn token_in(request: &Request<()>) -> Option<String> {
 }
 
 /// Any web site can point a name of its own at a loopback address, and then read the answers.
-fn is_addressed_by_number(request: &Request<()>) -> bool {
+pub fn is_addressed_by_number(request: &Request<()>) -> bool {
     let host = request.headers().get(header::HOST);
     host.and_then(|it| Authority::try_from(it.as_bytes()).ok()).is_some_and(|it| {
         it.host() == "localhost" || it.host().trim_matches(['[', ']']).parse::<IpAddr>().is_ok()

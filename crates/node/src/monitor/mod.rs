@@ -210,7 +210,9 @@ impl Monitor {
 
     fn restart(&self, request: &Request<()>) -> Result<(), (StatusCode, String)> {
         let given = request.headers().get(PROOF).and_then(|it| blake3::Hash::from_hex(it).ok());
-        if given != Some(proof(&self.cluster, self.node, &self.processes())) {
+        let is_proven = given == Some(proof(&self.cluster, self.node, &self.processes()));
+        // On loopback there may be no secret.
+        if !is_proven || !login::is_addressed_by_number(request) {
             let why = "the order is not from a holder of the peer secret, or its gateway has \
                        started again since it was given\n";
             return Err((StatusCode::FORBIDDEN, why.into()));

@@ -147,7 +147,7 @@ function drawChart(id, format) {
   pen.fillStyle = colour("rule");
   pen.fillRect(0, height - 1, width, 1);
   pen.fillStyle = colour("faint");
-  if (most > 1) pen.fillText(`highest in ${Math.round(span / 1000)} s: ${format(most)}`, 0, 12);
+  if (most > 1) pen.fillText(`highest in ${Math.round(span / 1000)} s: ${format(most)}`, 0, 12, width);
 }
 
 // Replacing what has not changed would lose the reader's selection and tooltip.
@@ -283,7 +283,11 @@ function show({ healthy, problems, more_problems, paused = [], no_commit_ms, hot
   Object.assign(document.querySelector("main"), { className: cluster ? "" : "stale", hidden: !cluster && !shown });
   if (!cluster) {
     hasMissed = true;
-    if (shown) $("headline").textContent = `What follows is from ${shownAt.toLocaleTimeString()}`;
+    if (!shown) return;
+    $("headline").textContent = `What follows is from ${shownAt.toLocaleTimeString()}`;
+    $("verdict").textContent = "";
+    nodesIn(shown.zones).filter(([id]) => paused.includes(id)).forEach((node) => (node[1] = "paused"));
+    showMachines(shown);
     return;
   }
   $("headline").textContent = `${cluster.serving.toLocaleString("en")} of ${count(cluster.shards, "shard")} serve, on ` +

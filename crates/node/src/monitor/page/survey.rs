@@ -86,16 +86,19 @@ pub(super) fn busiest_workers(status: &ClusterStatus, rates: &[Option<u64>]) -> 
     owners.into_iter().take(MAX_ASKED_WORKERS).copied().collect()
 }
 
-/// The nodes that may be paused.
+/// The nodes that may be paused, coordinators first.
 fn suspects(cluster: &Cluster, status: Option<&ClusterStatus>) -> Vec<NodeId> {
     let is_suspect = |node: &NodeId| match status {
         Some(status) => {
             (!status.nodes_up.contains(*node) && !status.draining.contains(node))
                 || status.gateway_problems.iter().any(|(other, _)| other == node)
         }
-        None => cluster.machines[node].runs_coordinator,
+        None => true,
     };
-    cluster.machines.keys().copied().filter(is_suspect).take(MAX_ASKED_NODES).collect()
+    let mut nodes = Vec::from_iter(cluster.machines.keys().copied().filter(is_suspect));
+    nodes.sort_by_key(|node| !cluster.machines[node].runs_coordinator);
+    nodes.truncate(MAX_ASKED_NODES);
+    nodes
 }
 
 /// Whatever cannot be asked is left out.
