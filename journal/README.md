@@ -354,6 +354,10 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 910 | [Commits wait for a late etcd, and leases do not](910-commits-wait-for-etcd.md) |
 | 891 | [The request path's changes, read by someone else](891-the-request-path-read-by-someone-else.md) |
 | 900 | [A thousand machines](900-a-thousand-machines.md) |
+| 960 | [Restarting every node in turn](960-restarting-every-node.md) |
+| 961 | [The page, for someone on call](961-the-page-on-call.md) |
+| 962 | [`CLIENT KILL`, `MONITOR` and `LATENCY`](962-kill-monitor-and-latency.md) |
+| 963 | [Valkey's users, and entries that were given back](963-valkeys-users-and-given-back-entries.md) |
 | 970 | [Writing the archive](970-writing-the-archive.md) |
 | 980 | [The archive's format, and reading it](980-reading-the-archive.md) |
 

@@ -65,7 +65,9 @@ fn a_node_takes_no_order_without_proof_nor_one_that_it_could_not_start_from() {
     let (fleet, _nodes) = fleet_of_three();
     let (before, address) = (fleet.status(), format!("127.0.0.11:{}", fleet.0.ports.first + 2));
     for proof in ["", &format!("tidemark-proof: {}\r\n", "0".repeat(64))] {
-        let answer = http(&address, &format!("POST /restart HTTP/1.0\r\nHost: localhost\r\n{proof}\r\n")).unwrap();
+        let answer =
+            http(&address, &format!("POST /restart HTTP/1.0\r\nHost: localhost\r\n{proof}\r\n"))
+                .unwrap();
         assert!(answer.contains(" 403 "), "{answer}");
     }
     let operators = fleet.0.scratch().join("operator.toml");

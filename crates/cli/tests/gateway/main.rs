@@ -17,6 +17,7 @@ mod faults;
 mod limits;
 mod messages;
 mod once;
+mod operators;
 mod ports;
 mod raw;
 mod receipts;
