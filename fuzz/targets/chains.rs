@@ -17,6 +17,7 @@ const OPENING: i64 = 100;
 struct Input<'a> {
     is_durable: bool,
     has_token: bool,
+    has_name: bool,
     /// What to add to the first command's count of words.
     error_in_count: Option<i8>,
     debits: Vec<(u8, i8)>,
@@ -50,6 +51,9 @@ fuzz_target!(|input: Input| {
     }
     let id = cluster.connect_to(if input.is_durable { Port::Durable } else { Port::Fast });
     let mut words = vec![word(&"CHAIN")];
+    if input.has_name {
+        words.extend([word(&"ONCE"), word(&"purse:order"), word(&600)]);
+    }
     if input.has_token {
         let reply = cluster.say(helper, b"SESSION NEW\r\n");
         let token = reply.split(|&byte| byte == b'\n').nth(1).unwrap().trim_ascii();
@@ -66,6 +70,10 @@ fuzz_target!(|input: Input| {
     cluster.assert_healthy();
     if input.error_in_count.is_some_and(|error| error != 0) {
         return;
+    }
+
+    if input.has_name && !input.has_token {
+        assert_eq!(cluster.converse(id, &request(&words)), heard, "a repeat got another reply");
     }
 
     // A token's own error comes after the next token.

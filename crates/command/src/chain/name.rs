@@ -67,6 +67,11 @@ impl<'a> Name<'a> {
         self.command.args().nth(1).unwrap_or_default()
     }
 
+    /// How much the digest of its steps has to read.
+    pub fn digested_bytes(self) -> usize {
+        self.steps.len()
+    }
+
     /// The write with which a chain closes, unless its reply is no outcome.
     pub fn closing<'b>(self, reply: &[u8], out: &'b mut Vec<u8>) -> Option<Step<'b>> {
         if lacked_memory(reply) {

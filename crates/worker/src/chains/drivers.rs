@@ -368,9 +368,8 @@ impl Drive<'_, '_> {
         let Driver { id: (home, chain), ref course, ref waiters, .. } = *self.driver;
         let mut reply = Vec::with_capacity(64);
         course.write_reply(&mut reply);
-        let outcome = course.name().and_then(|name| name.closing(&reply, self.buffer));
         let close = |shard: &mut Shard, with: &mut StepContext| {
-            shard.close_chain(with, chain, (course, &reply, outcome), closing.after)
+            shard.close_chain(with, chain, (course, &reply), closing.after)
         };
         let operation = Operation { shard: home, ..closing };
         let Ok(Some(version)) = operation.admit(self.cx, self.with, Cost::Little, close) else {

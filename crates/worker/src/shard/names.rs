@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_command::chain::{Name, Step};
+use tidemark_command::chain::Name;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Attempt, ChainNumber, Chains, Claim};
 use tidemark_proto::{ONE_CHAIN_CLAIM, Outcome, Request};
@@ -31,10 +31,6 @@ impl Names {
 
     pub fn insert(&mut self, name: Name, number: ChainNumber) {
         self.0.insert(hash_of(name), number);
-    }
-
-    pub fn remove(&mut self, name: Name) {
-        self.0.remove(&hash_of(name));
     }
 }
 
@@ -86,14 +82,23 @@ impl Shard {
         Some(Outcome::Ran(self.versions.open()))
     }
 
-    /// Its chain's check has reserved the memory, and holds the key. Returns whether it ran.
-    pub(super) fn write_outcome(&mut self, with: &mut StepContext, write: Step) -> bool {
-        let (on, limits) = ((&mut self.store, &mut self.changes), (with.now.wall, Limits::NONE));
-        let execution = with.runner.run(write, on, limits, |_| true, &mut Vec::new());
-        with.budget.spend(execution.work);
-        self.counts.operations += 1;
-        self.load_meter.add_unprefetched(1);
-        self.hash.follow(self.changes.redo());
-        execution.refusal.is_none()
+    /// Frees a chain's name, and writes its reply to the key if that is an outcome. Its check has reserved
+    /// the memory, and holds the key. Returns false, and does neither, if the store refuses the write.
+    pub(super) fn close_name(&mut self, with: &mut StepContext, name: Name, reply: &[u8]) -> bool {
+        let mut command = Vec::with_capacity(160);
+        if let Some(write) = name.closing(reply, &mut command) {
+            let on = (&mut self.store, &mut self.changes);
+            let limits = (with.now.wall, Limits::NONE);
+            let execution = with.runner.run(write, on, limits, |_| true, &mut Vec::new());
+            with.budget.spend(execution.work + name.digested_bytes());
+            if execution.refusal.is_some() {
+                return false;
+            }
+            self.counts.operations += 1;
+            self.load_meter.add_unprefetched(1);
+            self.hash.follow(self.changes.redo());
+        }
+        self.names.0.remove(&hash_of(name));
+        true
     }
 }

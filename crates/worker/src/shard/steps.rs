@@ -255,21 +255,20 @@ impl Shard {
         }
     }
 
-    /// Removes the record of a chain that is over, stores its reply, and writes any `outcome` to its name's
+    /// Removes the record of a chain that is over, stores its reply, and writes any outcome to its name's
     /// key. `after` is its last step. It does none of that if the store refuses the write.
     pub fn close_chain(
         &mut self,
         with: &mut StepContext,
         number: ChainNumber,
-        (course, reply, outcome): (&Course, &[u8], Option<Step>),
+        (course, reply): (&Course, &[u8]),
         after: Option<Edge>,
     ) -> Option<Version> {
         let now = with.now.time;
         after.into_iter().for_each(|after| self.advance_to(after.version, now));
-        if outcome.is_some_and(|write| !self.write_outcome(with, write)) {
+        if course.name().is_some_and(|name| !self.close_name(with, name, reply)) {
             return None;
         }
-        course.name().inspect(|&name| self.names.remove(name));
         let (open, failure) = (self.versions.open(), course.describe_failure());
         let notes = self.tail.as_mut().map(|tail| &mut tail.receipts);
         self.receipts.close_chain(number, (reply, failure.as_deref()), open, notes);

@@ -100,7 +100,8 @@ impl Conversation {
             return Ok(());
         };
         self.admit(turn, Applicant { slot: None, has_token: false })?;
-        self.hold_behind_redirection(turn, transaction.slots())
+        // A `CHAIN ONCE` keeps no order, so it may overtake.
+        self.hold_behind_redirection(turn, transaction.slots().filter(|_| !transaction.has_name()))
     }
 
     #[inline]
