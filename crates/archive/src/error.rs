@@ -29,6 +29,8 @@ pub enum ArchiveError {
     Gap { why: String, before: CutLabel, after: Option<CutLabel> },
     #[error("the archive has ended, since a standby was promoted")]
     Promoted,
+    #[error("another standby has been promoted from this archive, so this one stays closed")]
+    PromotedOther,
     #[error("cannot write the changes: {0}")]
     Output(io::Error),
 }

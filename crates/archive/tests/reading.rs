@@ -341,6 +341,19 @@ fn changes_begin_and_end_where_asked_and_never_pass_a_gap() {
     assert_eq!(cuts(from(0), None), "the archive does not go back so far");
 }
 
+#[test]
+fn following_from_a_time_to_come_gives_no_earlier_cut() {
+    let mut author = Author::new();
+    author.run("SET a 1").cut();
+    let (index, to) = (author.index.clone(), Some(WallTime(3000)));
+    let query = Query { follows: true, to, ..starting(Start::From(WallTime(2500))) };
+    let reader = std::thread::spawn(move || changes(&index, query));
+    // Only so that the reader is likely to find the index as it is now.
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    (2..=4).for_each(|value| drop(author.run(&format!("SET a {value}")).cut()));
+    assert_eq!(reader.join().unwrap(), ["{cut:3,db:0,key:a,op:set,value:3}", "{cut:3,op:cut}"]);
+}
+
 /// It is the [`story`], and then a mark. Never write it again: add another beside it.
 #[test]
 fn an_archive_of_format_1_still_opens() {

@@ -37,6 +37,9 @@ pub struct RestoreArgs {
     /// Load the archive's last cut at or before this time, such as 2027-01-31T13:20:00Z [default: its newest]
     #[arg(long, value_name = "TIME")]
     at: Option<Timestamp>,
+    /// Keep running, and keep the cluster a closed standby of the archive until `tidemark promote`
+    #[arg(long, conflicts_with_all = ["at", "check", "shards"])]
+    follow: bool,
     // This shows that a backup would load, with no cluster (journal/72-backups-of-any-size.md). No
     // gain was measured. It is off because it restores nothing. Use it before you rely on a backup.
     /// Only check that the backup or the cut is whole and would load. This needs no cluster
@@ -83,6 +86,9 @@ pub fn backup(args: BackupArgs) -> anyhow::Result<()> {
 }
 
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
+    if args.follow {
+        return crate::standby::follow(&args.from, &args.target);
+    }
     let at = args.at.map(|it| it.0);
     let source = with_bar("fetching", |show| Source::open(&args.from, at, show))?;
     let (count, time, gaps) = (source.shards(), source.time(), note_gaps(source.left_out()));
@@ -124,9 +130,9 @@ fn note_gaps(left_out: &[ShardId]) -> String {
     }
 }
 
-type Show<'a> = &'a mut dyn FnMut(usize, usize);
+pub type Show<'a> = &'a mut dyn FnMut(usize, usize);
 
-fn with_bar<T>(doing: &'static str, work: impl FnOnce(Show) -> T) -> T {
+pub fn with_bar<T>(doing: &'static str, work: impl FnOnce(Show) -> T) -> T {
     let style = ProgressStyle::with_template("{msg} {bar:40} {pos}/{len} shards");
     let bar = ProgressBar::new(0).with_style(style.expect("it is valid")).with_message(doing);
     let result = work(&mut |done, shards| {

@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::io::{self, BufWriter, IsTerminal};
 use std::os::unix::ffi::OsStringExt;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_archive::changes::{self, Query, Start};
 use tidemark_archive::{ArchiveError, Bucket, Index, Timestamp, Url};
@@ -50,6 +50,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match result {
         // Whoever reads has had enough, as `head` does.
         Err(ArchiveError::Output(error)) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        Err(
+            error @ (ArchiveError::Gap { after: Some(next), .. }
+            | ArchiveError::TooOld { oldest: next }),
+        ) => {
+            bail!("{error}. To go on from there, give --after {}", next.number)
+        }
         other => Ok(other?),
     }
 }

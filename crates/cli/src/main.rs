@@ -15,6 +15,7 @@ mod paths;
 mod process;
 mod restart;
 mod rewind;
+mod standby;
 mod status;
 mod target;
 mod top;
@@ -56,6 +57,8 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Load a backup, or any moment of an archive, into a running cluster that has no keys
     Restore(backup::RestoreArgs),
+    /// Open a standby with the last cut of its archive, and end that archive
+    Promote(standby::PromoteArgs),
     /// Print the changes that an archive holds, as lines of JSON
     Changes(changes::Args),
     /// Copy a running Redis or Redis Cluster into a running cluster, and verify the copy
@@ -105,6 +108,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Restart(args) => restart::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
+        Command::Promote(args) => standby::promote(args),
         Command::Changes(args) => changes::run(args),
         Command::Import(args) => import::run(args),
         Command::Rewind(args) => rewind::run(args),

@@ -1,12 +1,17 @@
-//! Restoring moments of real clusters' archives, and reading their changes.
+//! Restoring moments of real clusters' archives, reading their changes, and standbys.
 
 mod common;
 
 use std::fs;
 use std::time::SystemTime;
 
-use common::{Cluster, Minio, Running, Trades, audit, eventually, key_on, tidemark, wait_for};
+use common::{
+    Cluster, Minio, Running, Signal, TIMEOUT, Trades, audit, eventually, key_on, signal, tidemark,
+    wait_for,
+};
 use serde_json::Value;
+use tidemark_client::{Call, Mode, Options, Reactor};
+use tidemark_dpr::ShardId;
 
 fn now() -> String {
     humantime::format_rfc3339_millis(SystemTime::now()).to_string()
@@ -132,4 +137,121 @@ fn a_reader_that_goes_on_after_its_last_whole_cut_gets_each_change_once_through_
         }
     }
     assert_eq!(values, ["1", "2", "3", "4"]);
+}
+
+fn follow(standby: &Cluster, url: &str) -> Running {
+    let follower = Running::spawn(standby.command(&format!("restore {url} --follow")));
+    eventually("it to follow", || follower.output().contains("following"));
+    follower
+}
+
+/// Every key of two databases, with its value and deadline, and the functions.
+fn contents(cluster: &Cluster) -> Vec<String> {
+    let mut client = cluster.connect();
+    let mut lines = vec![format!("{:?}", client.call::<redis::Value>("FUNCTION LIST").unwrap())];
+    for database in [0, 3] {
+        client.call::<()>(&format!("SELECT {database}")).unwrap();
+        for key in client.call::<Vec<String>>("KEYS *").unwrap() {
+            let read = match &*client.call::<String>(&format!("TYPE {key}")).unwrap() {
+                "string" => "GET _",
+                "list" => "LRANGE _ 0 -1",
+                "zset" => "ZRANGE _ 0 -1 WITHSCORES",
+                "stream" => "XRANGE _ - +",
+                _ => "HGETALL _",
+            };
+            let ask = |it: &str| client.call::<redis::Value>(&it.replace('_', &key)).unwrap();
+            lines.push(format!("{database} {key} {:?}", [read, "PEXPIRETIME _"].map(ask)));
+        }
+    }
+    lines.sort();
+    lines
+}
+
+#[test]
+fn a_standby_of_another_shape_opens_with_exactly_what_a_restore_gives() {
+    let (mut source, url) = archiving("--shards 4 --workers 2", None);
+    let trades = Trades::start(&source);
+    write(&source, "RPUSH {a}list 1 2 3; HSET hash f 1; SELECT 3; SET flushed 1");
+    let (standby, rival) = (beside(&source, "--shards 3"), beside(&source, "--shards 1"));
+    next_cut(&source);
+    let (mut follower, loser) = (follow(&standby, &url), follow(&rival, &url));
+
+    // The standby has the key with its deadline, and hears of PERSIST only after that.
+    write(&source, "SET reprieved 1 PX 5000");
+    next_cut(&source);
+    write(&source, "LPOP {a}list; RENAME {a}list {a}moved; LPUSH {a}moved 0; ZADD board 1 ann");
+    write(&source, "XADD log 1-1 f v; HPEXPIRE hash 900000 FIELDS 1 f; SELECT 3; FLUSHDB; SET k 1");
+    let library = "#!lua name=lib\nredis.register_function('f', function() return 1 end)";
+    redis::cmd("FUNCTION").arg("LOAD").arg(library).exec(&mut source.connect().0).unwrap();
+    signal(follower.pid(), Signal::STOP);
+    write(&source, "PERSIST reprieved; SET witness 1 PX 4000");
+    eventually("that deadline to pass", || get(&source, "witness").is_none());
+    signal(follower.pid(), Signal::CONT);
+
+    source.crash();
+    assert!(trades.finish().is_err());
+    let restored = beside(&source, "--shards 2");
+    let time = run(&restored, &format!("restore {url}")).unwrap();
+    let said = run(&standby, "promote").unwrap();
+    assert!(said.contains(time.split_whitespace().last().unwrap()), "{said}{time}");
+    assert!(follower.wait_for_exit().success());
+    assert_eq!(follower.output().matches("following").count(), 1, "it loaded only once");
+    assert_eq!(contents(&standby), contents(&restored));
+    assert!(audit(&standby) >= 1 && get(&standby, "reprieved").is_some());
+
+    assert_eq!(run(&standby, &format!("promote {url}")), Ok(said));
+    assert!(loser.refusal().contains("another standby"));
+    assert!(run(&rival, "promote").unwrap_err().contains("another standby"));
+    assert!(rival.status().0["problems"].to_string().contains("closed to clients"));
+}
+
+/// A gateway would flush them all.
+fn flush_one_shard(cluster: &Cluster, shard: ShardId) {
+    let seeds = tidemark_client::seeds_in(&cluster.dir()).unwrap();
+    let options = Options { seeds, source_ip: None, security: Default::default() };
+    let (mut reactor, mut commands) = (Reactor::new(&options).unwrap(), Vec::new());
+    reactor.wait_for_view(TIMEOUT).unwrap();
+    tidemark_command::encode_command(&mut commands, &[b"FLUSHALL"]);
+    let call =
+        Call { shard, commands: &commands, operations: 1, mode: Mode::Native, deadline: None };
+    let (now, session) = (reactor.now(), reactor.core().new_session());
+    reactor.core().submit(now, session, call, ());
+    while reactor.core().poll_completion().is_none() {
+        reactor.turn(None).unwrap();
+    }
+}
+
+#[test]
+fn one_old_shards_flush_leaves_its_neighbours_keys_in_a_merged_standby() {
+    let (source, url) = archiving("--shards 2 --workers 2", None);
+    let [flushed, kept] = [0, 1].map(|shard| key_on(shard, 2));
+    write(&source, &format!("SET {flushed} 1; SET {kept} 1"));
+    next_cut(&source);
+    let standby = beside(&source, "--shards 1");
+    let _follower = follow(&standby, &url);
+    flush_one_shard(&source, ShardId(0));
+    assert_eq!((get(&source, &flushed), get(&source, &kept)), (None, Some("1".into())));
+    next_cut(&source);
+    run(&standby, "promote").unwrap();
+    assert_eq!(standby.connect().call::<Vec<String>>("KEYS *").unwrap(), [kept]);
+}
+
+#[test]
+fn a_standby_goes_past_a_gap_and_is_promoted_although_its_follower_has_died() {
+    let (source, url) = archiving("--shards 2", None);
+    let standby = beside(&source, "--shards 3");
+    assert!(run(&standby, "promote").unwrap_err().contains("no standby"));
+    assert!(run(&source, &format!("restore {url} --follow")).is_err());
+    write(&source, "SET gold 1");
+    let before = next_cut(&source);
+    let follower = follow(&standby, &url);
+    write(&source, "SET gold 2");
+    run(&source, &format!("restore {url} --at {before} --shards 0-1 --yes")).unwrap();
+    eventually("a second load", || follower.output().matches("following").count() == 2);
+    drop(follower);
+    write(&source, "INCRBY gold 10");
+    next_cut(&source);
+    run(&standby, "promote").unwrap();
+    assert_eq!(standby.connect().call::<Vec<String>>("KEYS *").unwrap(), ["gold"]);
+    assert_eq!(get(&standby, "gold").unwrap(), "11");
 }

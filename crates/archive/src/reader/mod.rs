@@ -1,14 +1,17 @@
 //! Reading an archive: one [`Moment`] of it, or its [`changes`] from one cut to the next.
+//! A standby keeps up with it through a [`Follower`].
 //!
 //! `search` finds the cut for a time, and `plan` the extents that lead to a shard's position there.
 //! Every payload is checked against its extent's checksum and its log's hash chain before it is used.
 
 pub mod changes;
+mod follower;
 mod plan;
 mod search;
 
-use tidemark_dpr::{ShardId, WallTime};
+use tidemark_dpr::{ClusterId, ShardId, WallTime};
 
+pub use self::follower::{Arrival, Follower};
 use self::plan::{Listing, Plan};
 use crate::error::Result;
 use crate::{ArchiveError, Entry, Index};
@@ -19,6 +22,7 @@ pub type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), String>
 /// One cut, and where each shard's data at that cut is.
 pub struct Moment {
     index: Index,
+    entry: Entry,
     pub number: u64,
     pub time: WallTime,
     plans: Vec<Plan>,
@@ -38,10 +42,15 @@ impl Moment {
         listing.add(cut, None);
         let shards = ShardId::all(cut.positions.len()).zip(&cut.positions);
         match shards.map(|(shard, &position)| listing.plan(shard, position)).collect() {
-            Some(plans) => Ok(Moment { index: index.clone(), number, time, plans }),
+            Some(plans) => Ok(Moment { index: index.clone(), entry, number, time, plans }),
             None if cut.since < numbers.start => Err(index.too_old(&numbers)?),
             None => Err(listing.blame(index, number)),
         }
+    }
+
+    /// The one that wrote the archive.
+    pub fn cluster(&self) -> ClusterId {
+        self.entry.cluster
     }
 
     pub fn shards(&self) -> usize {

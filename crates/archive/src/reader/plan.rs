@@ -141,6 +141,18 @@ impl Plan {
     }
 }
 
+/// Each shard's blocks between two cuts.
+pub(super) fn paths(base: Option<&ArchivedCut>, cut: &ArchivedCut) -> Option<Vec<Plan>> {
+    let mut listing = Listing::default();
+    listing.add(cut, None);
+    let path = |(shard, &to): (ShardId, _)| {
+        let from =
+            base.map_or(Some(Position::default()), |it| it.positions.get(shard.index()).copied());
+        listing.path(shard, from?, to)
+    };
+    ShardId::all(cut.positions.len()).zip(&cut.positions).map(path).collect()
+}
+
 /// The payloads of each extent, read ahead and checked.
 pub(super) fn fetch<'a>(
     bucket: &Bucket,

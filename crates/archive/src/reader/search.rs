@@ -3,11 +3,39 @@
 //! A search steps over entries that are lost or damaged, unless one of them might be its answer.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use tidemark_dpr::WallTime;
 
 use crate::error::Result;
 use crate::{ArchiveError, Body, Entry, Index};
+
+/// An entry that does not come may be lost, which only a listing shows.
+const LIST_AFTER: Duration = Duration::from_secs(3);
+
+/// For a reader that waits at the end of the index.
+pub(super) struct Arrivals {
+    index: Index,
+    sure_at: Instant,
+}
+
+impl Arrivals {
+    pub fn new(index: &Index) -> Arrivals {
+        Arrivals { index: index.clone(), sure_at: Instant::now() }
+    }
+
+    /// `None` if it has not been written yet.
+    pub fn poll(&mut self, number: u64) -> Result<Option<Entry>> {
+        let mut entry = self.index.get(number)?;
+        if entry.is_none() && self.sure_at.elapsed() < LIST_AFTER {
+            return Ok(None);
+        } else if entry.is_none() && self.index.last()? >= Some(number) {
+            entry = Some(self.index.require(number)?);
+        }
+        self.sure_at = Instant::now();
+        Ok(entry)
+    }
+}
 
 impl Index {
     /// From the first entry to the last.

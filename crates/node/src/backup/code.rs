@@ -29,13 +29,7 @@ impl Code {
 
     /// Adds what one of a backup's shards has.
     pub fn add_from(&mut self, store: &mut Store) -> Result<(), Stop> {
-        self.add(|words| {
-            let (mut encoded, mut reply) = (Vec::new(), Vec::new());
-            encode_command(&mut encoded, words);
-            let (command, _) = Command::parse(&encoded).expect("that is a command");
-            store.execute(command, WallTime(0), &mut Changes::default(), &mut reply);
-            Ok(Reply::decode(&reply)?.0)
-        })
+        self.add(|words| execute(store, words, &mut Changes::default()))
     }
 
     fn add(&mut self, mut ask: impl FnMut(&[&[u8]]) -> Result<Reply, Stop>) -> Result<(), Stop> {
@@ -91,4 +85,17 @@ impl Code {
         }
         self.give(target, &shards).map(drop)
     }
+}
+
+/// Runs a command on a store in this process.
+pub(super) fn execute(
+    store: &mut Store,
+    words: &[&[u8]],
+    changes: &mut Changes,
+) -> Result<Reply, Stop> {
+    let (mut encoded, mut reply) = (Vec::new(), Vec::new());
+    encode_command(&mut encoded, words);
+    let (command, _) = Command::parse(&encoded).expect("that is a command");
+    store.execute(command, WallTime(0), changes, &mut reply);
+    Ok(Reply::decode(&reply)?.0)
 }

@@ -9,7 +9,7 @@
 //! that is to hold it. So the new cluster may have any number of shards, nodes and copies. It is
 //! closed to everyone else from before the first write until after the last is committed.
 //!
-//! A backup may leave out shards that do not serve, and [`restore_shards`] replaces only some.
+//! A backup may leave out shards that do not serve, and [`restore_shards`] replaces only some. A [`Standby`] goes on restoring.
 //!
 //! A backup that falls 256 MiB behind a worker, or stalls while 48 MiB behind, reads that worker's
 //! shards again. The fifth time, it fails.
@@ -22,6 +22,7 @@ mod remote;
 mod restore;
 mod shards;
 mod source;
+mod standby;
 mod take;
 mod target;
 
@@ -35,6 +36,7 @@ pub use self::files::Manifest;
 pub use self::restore::restore;
 pub use self::shards::{lost_shards, restore_shards, share_code, start_empty};
 pub use self::source::Source;
+pub use self::standby::{Progress, Standby, follow};
 pub use self::take::{take, take_to};
 
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +51,16 @@ pub enum BackupError {
     Nothing(Url),
     #[error("{0} is not an archive, so it takes no --at")]
     NoArchive(Url),
+    #[error("that is this cluster's own archive; a standby is another, new cluster")]
+    OwnArchive,
+    #[error(
+        "the cluster is no standby, or is open already; `tidemark restore URL --follow` makes one"
+    )]
+    NoStandby,
+    #[error("the cluster's restore has not said which archive it follows; give that URL")]
+    UnknownArchive,
+    #[error("the standby follows another cluster's archive")]
+    OtherArchive,
     #[error(transparent)]
     Archive(#[from] ArchiveError),
     #[error("{path} is damaged: {why}; use another backup")]

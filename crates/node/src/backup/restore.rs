@@ -5,8 +5,10 @@
 //! and drops it only after that commit. Meanwhile workers serve this restore alone. If it dies the
 //! record stays, and the next restore takes its place and deletes what it wrote.
 
-use tidemark_dpr::ShardId;
+use tidemark_command::Database;
+use tidemark_dpr::{Receipts, ShardId};
 use tidemark_proto::RestoreId;
+use tidemark_store::Store;
 
 use super::code::Code;
 use super::target::{Stop, Target};
@@ -20,6 +22,24 @@ pub fn restore(
     source: &Source,
     mut progress: impl FnMut(usize, usize),
 ) -> Result<usize, BackupError> {
+    let (mut target, was_open) = close_and_empty(cluster)?;
+    let loaded = Loaded::from(source, &mut target, |_, done| {
+        progress(done, source.shards());
+        Ok(())
+    });
+    // An archive is read only once, so its damage shows late. The cluster is left as it was found.
+    if let Err(BackupError::Archive(why)) = &loaded
+        && (!was_open || target.give_up().is_err())
+    {
+        return Err(BackupError::partial(why));
+    }
+    let mut loaded = loaded?;
+    loaded.complete(&mut target).map_err(BackupError::partial)?;
+    target.finish().map(|()| loaded.keys)
+}
+
+/// Also says whether the cluster was open.
+pub(super) fn close_and_empty(cluster: &Cluster) -> Result<(Target, bool), BackupError> {
     let lost = super::shards::status(cluster).map_or(Vec::new(), |it| super::lost_shards(&it));
     if !lost.is_empty() {
         return Err(BackupError::Lost(crate::admin::runs(&lost)));
@@ -35,27 +55,59 @@ pub fn restore(
     }
     let was_open = visitor.restore().is_none();
     drop(visitor);
-    let (mut target, mut keys) = (Target::connect(cluster, Some(RestoreId(rand::random())))?, 0);
-    if !target.claim().map_err(BackupError::partial)? {
-        return Err(BackupError::ClusterInUse);
+    let mut target = Target::connect(cluster, Some(RestoreId(rand::random())))?;
+    match target.claim().map_err(BackupError::partial)? {
+        true => Ok((target, was_open)),
+        false => Err(BackupError::ClusterInUse),
     }
-    let (mut chains, mut code) = (Vec::new(), Code::default());
-    let loaded = source.load_each(ShardId::all(source.shards()), |mut store, receipts| {
-        chains.push(receipts);
-        code.add_from(&mut store).map_err(BackupError::partial)?;
-        keys += target.write_keys(&store, |_| true).map_err(BackupError::partial)?;
-        progress(chains.len(), source.shards());
-        Ok(())
-    });
-    // An archive is read only once, so its damage shows late. The cluster is left as it was found.
-    if let Err(BackupError::Archive(why)) = &loaded
-        && (!was_open || target.give_up().is_err())
-    {
-        return Err(BackupError::partial(why));
+}
+
+/// What is left of a source's shards once their keys have been sent.
+#[derive(Default)]
+pub(super) struct Loaded {
+    pub chains: Vec<Receipts>,
+    /// Each has only its shard's scripts and functions.
+    pub code: Vec<Store>,
+    keys: usize,
+}
+
+impl Loaded {
+    /// `after_each` hears how many shards are done.
+    pub fn from(
+        source: &Source,
+        target: &mut Target,
+        mut after_each: impl FnMut(&mut Target, usize) -> Result<(), Stop>,
+    ) -> Result<Loaded, BackupError> {
+        let mut loaded = Loaded::default();
+        source.load_each(ShardId::all(source.shards()), |store, mut receipts| {
+            keep_only_chains(&mut receipts);
+            loaded.chains.push(receipts);
+            loaded.code.push(code_of(&store));
+            loaded.keys += target.write_keys(&store, |_| true).map_err(BackupError::partial)?;
+            after_each(target, loaded.chains.len()).map_err(BackupError::partial)
+        })?;
+        Ok(loaded)
     }
-    loaded?;
-    code.restore(&mut target).map_err(BackupError::partial)?;
-    super::chains::settle(&chains, &mut target).map_err(BackupError::partial)?;
-    target.finish()?;
-    Ok(keys)
+
+    /// Gives the cluster its scripts and functions, and ends the unfinished chains.
+    pub fn complete(&mut self, target: &mut Target) -> Result<(), Stop> {
+        let mut code = Code::default();
+        self.code.iter_mut().try_for_each(|store| code.add_from(store))?;
+        code.restore(target)?;
+        super::chains::settle(&self.chains, target)
+    }
+}
+
+pub(super) fn keep_only_chains(receipts: &mut Receipts) {
+    let mut all = std::mem::take(receipts);
+    std::mem::swap(receipts.chains_mut(), all.chains_mut());
+}
+
+fn code_of(store: &Store) -> Store {
+    let (mut code, mut effects) = (Store::new(0), Vec::new());
+    for mut key in store.export().filter(|it| it.database() == Database::SCRIPTS) {
+        while !key.write(&mut effects, usize::MAX) {}
+    }
+    code.apply(&effects).expect("they have just been written");
+    code
 }

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
-use tidemark_archive::{Bucket, Index, Moment, Timestamp, Url};
+use tidemark_archive::{Bucket, Index, Listed, Moment, Timestamp, Url};
 use tidemark_dpr::{Receipts, ShardId, WallTime};
 use tidemark_store::{Loader, Store, check_effects};
 use tidemark_worker::payload::apply;
 
+use super::files::{MANIFEST, shard_name};
 use super::{BackupError, Manifest, remote};
 
 /// How many shards are in memory at once. An archive's take longest, since their logs are replayed.
@@ -38,8 +39,9 @@ impl Source {
             return Ok(Source::Archive(Moment::find(&index, at)?));
         }
         let files = index.bucket().list("")?;
+        let is_of_backup = |it: &Listed| it.name == MANIFEST || it.name == shard_name(ShardId(0));
         match (url, at) {
-            _ if files.is_empty() => Err(BackupError::Nothing(url.clone())),
+            _ if !files.iter().any(is_of_backup) => Err(BackupError::Nothing(url.clone())),
             (_, Some(_)) => Err(BackupError::NoArchive(url.clone())),
             (Url::Directory(dir), None) => Source::backup(dir),
             (Url::S3 { .. }, None) => {

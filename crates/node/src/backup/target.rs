@@ -10,7 +10,7 @@ use tidemark_client::{Answer, Call, Completion, Failure, Mode, Options, Reactor}
 use tidemark_command::chain::Step;
 use tidemark_command::reply::{Item, Malformed, Reader};
 use tidemark_command::{Database, Reply, encode_command, shard_of};
-use tidemark_dpr::{ChainNumber, NodeId, Session, SessionId, ShardId, Time, WallTime};
+use tidemark_dpr::{ChainNumber, ClusterId, NodeId, Session, SessionId, ShardId, Time, WallTime};
 use tidemark_proto::{Restore, RestoreId, RestoreStep, Trust, View};
 use tidemark_store::{ExportedKey, Store};
 use tidemark_worker::import::{Piece, encode_step};
@@ -75,6 +75,10 @@ pub(super) struct Target {
     lanes: Vec<Lane>,
 }
 
+fn new_session() -> Session {
+    Session::new(SessionId(rand::random()))
+}
+
 impl Target {
     pub fn connect(cluster: &Cluster, id: Option<RestoreId>) -> Result<Target, BackupError> {
         let (seeds, security) = (cluster.seeds(NodeId(0)), cluster.security());
@@ -87,10 +91,9 @@ impl Target {
             return Err(BackupError::OtherCluster);
         }
         let shards = view.settings.shards;
-        let session = || Session::new(SessionId(rand::random()));
-        let lane = |_| Lane { session: session(), queued: Vec::new(), in_flight: None };
+        let lane = |_| Lane { session: new_session(), queued: Vec::new(), in_flight: None };
         let (admin, lanes) = (Admin::new(cluster), (0..shards).map(lane).collect());
-        Ok(Target { reactor, admin, id, session: session(), shards, lanes })
+        Ok(Target { reactor, admin, id, session: new_session(), shards, lanes })
     }
 
     pub fn restore(&mut self) -> Option<Restore> {
@@ -126,7 +129,7 @@ impl Target {
 
     /// Returns once the view shows the step, so it is durable.
     pub fn step(&mut self, step: RestoreStep) -> Result<(), Stop> {
-        let id = self.id.expect("only a restore takes steps");
+        let id = self.id();
         let is_opening = matches!(step, RestoreStep::Open);
         let is_taken = |view: &View| match step {
             RestoreStep::Close | RestoreStep::CloseFor(_) => {
@@ -186,6 +189,18 @@ impl Target {
         shards.iter().try_for_each(|&shard| self.call(shard, &[b"FLUSHALL"]).map(drop))
     }
 
+    pub fn id(&self) -> RestoreId {
+        self.id.expect("only a restore has one")
+    }
+
+    pub fn cluster(&mut self) -> ClusterId {
+        self.reactor.core().view().expect("it connected with one").cluster
+    }
+
+    pub fn shards(&self) -> usize {
+        self.shards
+    }
+
     pub fn all_shards(&self) -> Vec<ShardId> {
         ShardId::all(self.shards).collect()
     }
@@ -232,8 +247,15 @@ impl Target {
         Ok(())
     }
 
+    /// Takes effects for one shard, and leaves their buffer empty.
+    pub fn write_effects(&mut self, shard: ShardId, effects: &mut Vec<u8>) -> Result<(), Stop> {
+        let queued = &mut self.lanes[shard.index()].queued;
+        queued.append(effects);
+        if queued.len() >= BATCH_BYTES { self.send(shard) } else { Ok(()) }
+    }
+
     /// Returns once every shard has applied all that is queued.
-    fn flush(&mut self) -> Result<(), Stop> {
+    pub fn flush(&mut self) -> Result<(), Stop> {
         ShardId::all(self.shards).try_for_each(|shard| self.send(shard))?;
         ShardId::all(self.shards).try_for_each(|shard| self.wait_for_lane(shard))
     }
@@ -307,7 +329,9 @@ impl Target {
     pub fn commit(&mut self) -> Result<(), Stop> {
         self.session = self.wait_for_commit(self.session.clone())?;
         for lane in 0..self.shards {
-            self.lanes[lane].session = self.wait_for_commit(self.lanes[lane].session.clone())?;
+            // A standby's lane may then be idle for longer than a session lasts.
+            let session = std::mem::replace(&mut self.lanes[lane].session, new_session());
+            self.wait_for_commit(session)?;
         }
         Ok(())
     }

@@ -8,20 +8,19 @@ mod lines;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidemark_dpr::{Position, ShardId, WallTime};
 use tidemark_store::{Edits, Loader};
 use tidemark_worker::payload::unpack;
 
 use self::lines::Lines;
-use super::plan::{Listing, Plan, fetch, rejected};
+use super::plan::{Listing, Plan, fetch, paths, rejected};
+use super::search::Arrivals;
 use crate::error::Result;
 use crate::{ArchiveError, ArchivedCut, Body, Entry, Flaw, Index};
 
 const POLL: Duration = Duration::from_millis(200);
-/// An entry that does not come may be lost, which only a listing shows.
-const LIST_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub enum Start {
@@ -52,7 +51,7 @@ pub fn write(
     out: impl Write,
     mut progress: impl FnMut(u64, u64),
 ) -> Result<()> {
-    while query.follows && index.last()?.is_none() {
+    while query.follows && !has_reached(index, query.start)? {
         std::thread::sleep(POLL);
     }
     let numbers = index.numbers()?;
@@ -60,7 +59,8 @@ pub fn write(
     let first = base.as_ref().map_or(1, |it| it.number + 1);
     let lines = Lines::new(out, query.pattern.clone());
     let mut feed = Feed { index, base, lines, shards: BTreeMap::new() };
-    let later = (numbers.end..).take_while(|_| query.follows).map(|it| wait_for(index, it));
+    let mut arrivals = Arrivals::new(index);
+    let later = (numbers.end..).take_while(|_| query.follows).map(|it| wait_for(&mut arrivals, it));
     for entry in index.read(first..numbers.end).chain(later) {
         let entry = entry?;
         let is_wanted = |time| query.to.is_none_or(|to| time <= to);
@@ -76,6 +76,16 @@ pub fn write(
         feed.base = Some(entry);
     }
     Ok(())
+}
+
+/// Whether the index is long enough to show where the changes start.
+fn has_reached(index: &Index, start: Start) -> Result<bool> {
+    match (index.last()?, start) {
+        (Some(last), Start::From(time)) => index
+            .require(last)
+            .map(|it| it.time >= time || matches!(it.body, Body::Promoted { .. })),
+        (last, _) => Ok(last.is_some()),
+    }
 }
 
 /// The cut that the changes start from, or `None` for an empty cluster.
@@ -103,31 +113,12 @@ fn is_from_empty(entry: &Entry) -> bool {
     entry.cut().is_some_and(|cut| paths(None, cut).is_some())
 }
 
-/// Each shard's blocks between two cuts.
-fn paths(base: Option<&ArchivedCut>, cut: &ArchivedCut) -> Option<Vec<Plan>> {
-    let mut listing = Listing::default();
-    listing.add(cut, None);
-    let path = |(shard, &to): (ShardId, _)| {
-        let from =
-            base.map_or(Some(Position::default()), |it| it.positions.get(shard.index()).copied());
-        listing.path(shard, from?, to)
-    };
-    ShardId::all(cut.positions.len()).zip(&cut.positions).map(path).collect()
-}
-
-fn wait_for(index: &Index, number: u64) -> Result<Entry> {
-    let mut listed_at = Instant::now();
+fn wait_for(arrivals: &mut Arrivals, number: u64) -> Result<Entry> {
     loop {
-        if let Some(entry) = index.get(number)? {
-            return Ok(entry);
+        match arrivals.poll(number)? {
+            Some(entry) => return Ok(entry),
+            None => std::thread::sleep(POLL),
         }
-        if listed_at.elapsed() > LIST_AFTER {
-            if index.last()? >= Some(number) {
-                return index.require(number);
-            }
-            listed_at = Instant::now();
-        }
-        std::thread::sleep(POLL);
     }
 }
 

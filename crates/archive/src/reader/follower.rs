@@ -1,0 +1,92 @@
+//! Going on from a moment, one entry at a time, and the mark that ends the index.
+
+use tidemark_dpr::{ClusterId, ShardId};
+
+use super::Moment;
+use super::plan::{Plan, fetch, paths, rejected};
+use super::search::Arrivals;
+use crate::error::Result;
+use crate::{ArchiveError, Body, CutLabel, Entry, Flaw, Index};
+
+pub struct Follower {
+    index: Index,
+    arrivals: Arrivals,
+    /// The cut that it has got to.
+    base: Entry,
+    /// The number of the next entry. It is past a gap if that does not follow `base`.
+    next: u64,
+}
+
+pub enum Arrival {
+    /// Its blocks are to be [read](Follower::read).
+    Cut(Entry),
+    /// No blocks lead to this cut, so it must be loaded whole.
+    CutAfterGap,
+    /// No cut will follow.
+    Promoted { by: ClusterId },
+}
+
+impl Follower {
+    pub fn after(Moment { index, entry, .. }: &Moment) -> Follower {
+        let (arrivals, next) = (Arrivals::new(index), entry.number + 1);
+        Follower { index: index.clone(), arrivals, base: entry.clone(), next }
+    }
+
+    pub fn cut(&self) -> CutLabel {
+        self.base.label()
+    }
+
+    /// `None` until there is something new.
+    pub fn poll(&mut self) -> Result<Option<Arrival>> {
+        let Some(entry) = self.arrivals.poll(self.next)? else { return Ok(None) };
+        Ok(match entry.body {
+            Body::Cut(_) if entry.number == self.base.number + 1 => Some(Arrival::Cut(entry)),
+            Body::Cut(_) => Some(Arrival::CutAfterGap),
+            Body::Promoted { by } => Some(Arrival::Promoted { by }),
+            Body::Gap { .. } => {
+                self.next += 1;
+                None
+            }
+        })
+    }
+
+    /// Gives `apply` the blocks that lead to a cut that has just arrived, each shard's in order.
+    pub fn read(
+        &mut self,
+        entry: Entry,
+        mut apply: impl FnMut(ShardId, &[u8]) -> std::result::Result<(), String>,
+    ) -> Result<()> {
+        let bucket = self.index.bucket();
+        let plans = entry.cut().and_then(|cut| paths(self.base.cut(), cut));
+        let plans = plans.ok_or_else(|| self.index.damaged(entry.number, Flaw::Inconsistent))?;
+        let mut fetched = fetch(bucket, plans.iter().flat_map(Plan::extents));
+        for (shard, plan) in ShardId::all(plans.len()).zip(&plans) {
+            plan.follow(bucket, &mut fetched, |_, block, extent| {
+                apply(shard, &block.bytes).map_err(|why| rejected(bucket, extent, why))
+            })?;
+        }
+        (self.next, self.base) = (entry.number + 1, entry);
+        Ok(())
+    }
+}
+
+impl Index {
+    /// The last entry.
+    pub fn end(&self) -> Result<Entry> {
+        self.require(self.numbers()?.end - 1)
+    }
+
+    /// Makes the mark of the standby `by` the last entry, unless another's is. It may be repeated.
+    /// Returns the last cut.
+    pub fn promote(&self, by: ClusterId) -> Result<CutLabel> {
+        let mut last = self.end()?;
+        while !matches!(last.body, Body::Promoted { .. }) {
+            let mark = Entry { number: last.number + 1, body: Body::Promoted { by }, ..last };
+            last = if self.append(&mark)? { mark } else { self.require(mark.number)? };
+        }
+        if last.body != (Body::Promoted { by }) {
+            return Err(ArchiveError::PromotedOther);
+        }
+        Ok(self.cut_up_to(last.number, &self.numbers()?)?.label())
+    }
+}

@@ -1,0 +1,298 @@
+//! A standby: a cluster whose restore goes on, a cut at a time, until it is promoted.
+//!
+//! [`follow`] sends each cut's effects to the shards that have their keys. The cluster is closed as in
+//! any restore, so it expires nothing, and nobody sees it between two cuts. Chains and code are kept
+//! in the follower's memory, and given to the cluster at the end. Where effects cannot lead on, after a
+//! gap or a flush of one old shard's slots, it loads the newest cut whole.
+//!
+//! [`Standby::promote`] ends the index with a mark. The follower reaches that, and opens the cluster.
+//! If it has died, `promote` restores the last cut itself. The two meet at a [`Note`] in the cluster.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use tidemark_archive::{
+    ArchiveError, Arrival, Body, Bucket, CutLabel, Entry, Follower, Index, Moment, Url,
+};
+use tidemark_command::{Database, Reply, shard_of, slot_of};
+use tidemark_dpr::{ClusterId, ShardId};
+use tidemark_store::{Changes, Store, divide_effects};
+use tidemark_worker::payload::apply;
+
+use super::code::execute;
+use super::restore::{Loaded, close_and_empty, keep_only_chains};
+use super::target::{Stop, Target};
+use super::{BackupError, Source, restore};
+use crate::Cluster;
+
+const POLL: Duration = Duration::from_millis(100);
+const NOTE_EVERY: Duration = Duration::from_millis(250);
+/// A follower whose note has not changed for this long is taken for dead. A mistake costs only time.
+const SILENCE: Duration = Duration::from_secs(5);
+
+/// What a follower keeps in one key of its cluster, and deletes before it opens that.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Note {
+    url: Url,
+    source: ClusterId,
+    /// The last that it has applied, or 0 while it loads one whole.
+    cut: u64,
+    /// How often it has been written.
+    count: u64,
+}
+
+/// The restore's id is random, so no client has this key.
+fn note_key(target: &Target) -> (ShardId, Vec<u8>) {
+    let key = format!("tidemark:standby:{:016x}", target.id().0).into_bytes();
+    (shard_of(slot_of(&key), target.shards()), key)
+}
+
+/// What [`follow`] has done.
+pub enum Progress {
+    /// So many shards of a whole cut, of so many.
+    Loading(usize, usize),
+    Reached(CutLabel),
+}
+
+/// Makes a cluster that has no keys a standby of the archive at `url`. Returns the last cut, once the
+/// cluster has been promoted and is open.
+pub fn follow(
+    cluster: &Cluster,
+    url: &Url,
+    mut progress: impl FnMut(Progress),
+) -> Result<CutLabel, BackupError> {
+    let url = match url {
+        Url::Directory(dir) => Url::Directory(std::path::absolute(dir)?),
+        other => other.clone(),
+    };
+    let index = Index::new(Bucket::open(&url)?);
+    let mut moment = Moment::find(&index, None)?;
+    let own = Target::connect(cluster, None)?.cluster();
+    if moment.cluster() == own {
+        return Err(BackupError::OwnArchive);
+    }
+    require_no_other_mark(&index, own)?;
+    let (mut target, _) = close_and_empty(cluster)?;
+    let note = Note { url, source: moment.cluster(), cut: 0, count: 0 };
+    let mut notes = Notes { note, written_at: None };
+    loop {
+        let (follower, source) = (Follower::after(&moment), Source::Archive(moment));
+        (notes.note.cut, notes.written_at) = (0, None);
+        notes.renew(&mut target).map_err(BackupError::partial)?;
+        let loaded = Loaded::from(&source, &mut target, |target, done| {
+            progress(Progress::Loading(done, source.shards()));
+            notes.renew(target)
+        })?;
+        drop(source);
+        let mut following = Following { target: &mut target, notes: &mut notes, loaded, follower };
+        if let Some(last) = following.run(&mut progress)? {
+            return Ok(last);
+        }
+        moment = Moment::find(&index, None)?;
+        target.empty(&target.all_shards()).map_err(BackupError::partial)?;
+    }
+}
+
+fn require_no_other_mark(index: &Index, own: ClusterId) -> Result<(), BackupError> {
+    match index.end()?.body {
+        Body::Promoted { by } if by != own => Err(ArchiveError::PromotedOther.into()),
+        _ => Ok(()),
+    }
+}
+
+struct Notes {
+    note: Note,
+    written_at: Option<Instant>,
+}
+
+impl Notes {
+    fn renew(&mut self, target: &mut Target) -> Result<(), Stop> {
+        if self.written_at.is_some_and(|at| at.elapsed() < NOTE_EVERY) {
+            return Ok(());
+        }
+        (self.note.count, self.written_at) = (self.note.count + 1, Some(Instant::now()));
+        let text = serde_json::to_vec(&self.note).expect("plain data");
+        // As an effect, since a command would be refused at the memory limit.
+        let ((shard, key), mut changes) = (note_key(target), Changes::default());
+        execute(&mut Store::new(0), &[b"SET", &key, &text], &mut changes)?;
+        target.write_effects(shard, &mut changes.seal().0)?;
+        target.flush()
+    }
+}
+
+struct Following<'a> {
+    target: &'a mut Target,
+    notes: &'a mut Notes,
+    loaded: Loaded,
+    follower: Follower,
+}
+
+impl Following<'_> {
+    /// Returns the last cut once the cluster is open, or `None` if a cut must be loaded whole.
+    fn run(
+        &mut self,
+        progress: &mut impl FnMut(Progress),
+    ) -> Result<Option<CutLabel>, BackupError> {
+        let mut is_store_away = false;
+        loop {
+            let cut = self.follower.cut();
+            if std::mem::replace(&mut self.notes.note.cut, cut.number) != cut.number {
+                progress(Progress::Reached(cut));
+            }
+            self.notes.renew(self.target).map_err(BackupError::partial)?;
+            let polled = self.follower.poll();
+            let was_away = std::mem::replace(&mut is_store_away, polled.is_err());
+            match polled {
+                Ok(Some(Arrival::Cut(entry))) => {
+                    if !self.apply_cut(entry)? {
+                        return Ok(None);
+                    }
+                }
+                Ok(Some(Arrival::CutAfterGap)) => return Ok(None),
+                Ok(Some(Arrival::Promoted { by })) if by == self.target.cluster() => {
+                    return self.open().map(|()| Some(cut));
+                }
+                Ok(Some(Arrival::Promoted { .. })) => {
+                    return Err(ArchiveError::PromotedOther.into());
+                }
+                Ok(None) => sleep(POLL),
+                Err(error @ ArchiveError::Store { .. }) => {
+                    if !was_away {
+                        tracing::warn!("the standby waits for its archive: {error}");
+                    }
+                    sleep(POLL);
+                }
+                Err(error) => return Err(BackupError::partial(error)),
+            }
+        }
+    }
+
+    /// False if an old shard has flushed database 0. Its slots may share a shard here with others,
+    /// whose keys must stay.
+    fn apply_cut(&mut self, entry: Entry) -> Result<bool, BackupError> {
+        let Following { target, notes, loaded, follower } = self;
+        let (old_shards, shards) = (loaded.chains.len(), target.shards());
+        // One for each shard, and the last for code.
+        let (mut parts, mut is_flushed) = (vec![Vec::new(); shards + 1], false);
+        let mut stop = None;
+        let read = follower.read(entry, |old, block| {
+            let part_of = |database: Database, key: Option<&[u8]>| match (database.slot(), key) {
+                _ if database == Database::SCRIPTS => Some(shards),
+                _ if database.is_internal() => None,
+                (Some(slot), _) if shard_of(slot, old_shards) != old => None,
+                (Some(slot), _) => Some(shard_of(slot, shards).index()),
+                (None, Some(key)) => Some(shard_of(slot_of(key), shards).index()),
+                (None, None) => {
+                    is_flushed = true;
+                    None
+                }
+            };
+            apply(block, &mut loaded.chains[old.index()], |it| {
+                divide_effects(it, &mut parts, part_of)
+            })?;
+            let code = std::mem::take(&mut parts[shards]);
+            loaded.code[old.index()].apply(&code).map_err(|error| error.to_string())?;
+            while loaded.code[old.index()].take_garbage().is_some() {}
+            let mut filled = ShardId::all(shards).zip(&mut parts).filter(|(_, it)| !it.is_empty());
+            let sent = filled.try_for_each(|(shard, effects)| target.write_effects(shard, effects));
+            sent.and_then(|()| notes.renew(target)).map_err(|it| stop.insert(it).to_string())
+        });
+        stop.map_or(Ok(()), Err).map_err(BackupError::partial)?;
+        read.map_err(BackupError::partial)?;
+        loaded.chains.iter_mut().for_each(keep_only_chains);
+        target.flush().and_then(|()| target.commit()).map_err(BackupError::partial)?;
+        Ok(!is_flushed)
+    }
+
+    fn open(&mut self) -> Result<(), BackupError> {
+        self.loaded.complete(self.target).map_err(BackupError::partial)?;
+        let (shard, key) = note_key(self.target);
+        self.target.call(shard, &[b"DEL", &key]).map_err(BackupError::partial)?;
+        self.target.finish()
+    }
+}
+
+/// A standby, as another process than its follower sees it.
+pub struct Standby<'a> {
+    cluster: &'a Cluster,
+    index: Index,
+    /// The cluster whose archive it follows.
+    pub source: ClusterId,
+    /// As the follower's restore, unless the cluster has been promoted and is open.
+    follower: Option<Target>,
+    own: ClusterId,
+}
+
+impl<'a> Standby<'a> {
+    /// Without a `url` it takes the follower's. With one, it also finds a cluster that has been promoted
+    /// from there, or whose follower has left no note.
+    pub fn find(cluster: &'a Cluster, url: Option<&Url>) -> Result<Standby<'a>, BackupError> {
+        let mut visitor = Target::connect(cluster, None)?;
+        let restore = visitor.restore().filter(|it| it.is_filling);
+        let mut follower = restore.map(|it| Target::connect(cluster, Some(it.id))).transpose()?;
+        let note = follower.as_mut().map_or(Ok(None), read_note);
+        let note = note.map_err(|stop| BackupError::NotServing(stop.to_string()))?;
+        let url = match (url, &note, &follower) {
+            (Some(url), ..) | (None, Some(Note { url, .. }), _) => url,
+            (None, None, Some(_)) => return Err(BackupError::UnknownArchive),
+            (None, None, None) => return Err(BackupError::NoStandby),
+        };
+        let index = Index::new(Bucket::open(url)?);
+        let (end, own) = (index.end()?, visitor.cluster());
+        if note.is_some_and(|it| it.source != end.cluster) {
+            return Err(BackupError::OtherArchive);
+        } else if follower.is_none() && end.body != (Body::Promoted { by: own }) {
+            return Err(BackupError::NoStandby);
+        }
+        require_no_other_mark(&index, own)?;
+        Ok(Standby { cluster, index, source: end.cluster, follower, own })
+    }
+
+    /// Waits for its follower's next note, and gives the number of the cut that it has applied, or 0.
+    /// `None` if no follower runs.
+    pub fn followed_cut(&mut self) -> Option<u64> {
+        let target = self.follower.as_mut()?;
+        let (first, began) = (read_note(target).ok()?, Instant::now());
+        while began.elapsed() < SILENCE {
+            sleep(POLL / 4);
+            // It fails once the cluster has opened, and the note is absent just before.
+            match read_note(target).ok()? {
+                Some(note) if Some(&note) != first.as_ref() => return Some(note.cut),
+                _ => {}
+            }
+        }
+        None
+    }
+
+    /// Ends the archive, and returns its last cut once the cluster is open with that. It may be repeated.
+    /// `progress` hears only of a restore that it has to do itself.
+    pub fn promote(mut self, progress: impl FnMut(usize, usize)) -> Result<CutLabel, BackupError> {
+        // The mark closes the old cluster, so it is not made for what cannot be loaded.
+        let is_followed = self.followed_cut().is_some();
+        if self.follower.is_some() && !is_followed {
+            let source = Source::Archive(Moment::find(&self.index, None)?);
+            ShardId::all(source.shards()).try_for_each(|shard| source.verify(shard))?;
+        }
+        let last = self.index.promote(self.own)?;
+        while is_followed && self.followed_cut().is_some() {}
+        let is_open =
+            |it: &Self| Target::connect(it.cluster, None).map(|mut it| it.restore().is_none());
+        if self.follower.is_none() || is_open(&self)? {
+            return Ok(last);
+        }
+        tracing::info!("no `restore --follow` runs, so the last cut is loaded whole");
+        let source = Source::Archive(Moment::find(&self.index, None)?);
+        match restore(self.cluster, &source, progress) {
+            // The follower was only slow.
+            Err(BackupError::ClusterInUse) if is_open(&self)? => Ok(last),
+            other => other.map(|_| last),
+        }
+    }
+}
+
+fn read_note(target: &mut Target) -> Result<Option<Note>, Stop> {
+    let (shard, key) = note_key(target);
+    let Reply::Bulk(text) = target.call(shard, &[b"GET", &key])? else { return Ok(None) };
+    Ok(serde_json::from_slice(&text).ok())
+}
