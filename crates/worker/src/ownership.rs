@@ -91,6 +91,7 @@ impl Ownership {
                 }
                 place(shard, &placement, view, now);
             } else if let (Phase::Loading(position), false) = (placement.phase, cx.is_stopping) {
+                tracing::debug!(shard = %id, "given");
                 self.loads.want(id, placement.epoch, position, now);
             }
         }
@@ -298,7 +299,10 @@ pub(super) fn update_stages(cx: &mut Context, now: Time, expects_mirror: bool) {
         shard.duty = match shard.duty {
             Duty::AwaitingCopies if expects_mirror => continue,
             // Serving with too few copies would stall everyone who came to depend on it.
-            Duty::AwaitingCopies if shard.writer.is_persisted(committed) => Duty::Loaded,
+            Duty::AwaitingCopies if shard.writer.is_persisted(committed) => {
+                tracing::debug!(shard = %shard.id, "its copies are open");
+                Duty::Loaded
+            }
             Duty::Serving | Duty::Leaving { .. }
                 if (is_stopping || shard.is_paused)
                     && is_committed
@@ -319,6 +323,7 @@ pub(super) fn update_stages(cx: &mut Context, now: Time, expects_mirror: bool) {
                 if !is_done || waits {
                     continue;
                 }
+                tracing::debug!(shard = %shard.id, "its tail is committed");
                 Duty::Released
             }
             Duty::Leaving { to } if !(is_committed && shard.writer.holds(to, committed)) => {

@@ -111,7 +111,8 @@ impl Compactor {
         self.snapshots.iter().any(|it| !it.is_refill && it.to == to)
     }
 
-    /// First come the shards that cannot serve for want of one, and then those that cannot commit.
+    /// First come the shards that cannot serve for want of one, then those that cannot commit, and
+    /// then those whose other disks have stalled.
     fn next_refill(&self, cx: &Context) -> Option<(ShardId, Recipient)> {
         let is_free = |to| {
             self.refilling().count() < MAX_REFILLS
@@ -120,7 +121,8 @@ impl Compactor {
         let wanted = shards_with_data(cx)
             .flat_map(|shard| shard.writer.wanted_refills().map(move |to| (shard, to)));
         let (shard, to) = wanted.filter(|&(_, to)| is_free(to)).min_by_key(|(shard, _)| {
-            (shard.is_in_service(), shard.writer.is_persisted(shard.writer.committed()))
+            let is_persisted = shard.writer.is_persisted(shard.writer.committed());
+            (shard.is_in_service(), is_persisted, are_refills_spare(shard))
         })?;
         Some((shard.id, to))
     }

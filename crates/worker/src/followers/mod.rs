@@ -136,9 +136,14 @@ impl Followers {
         }
         for (shard, committed) in wanted {
             let follower = self.all.entry(shard).or_default();
-            let is_beside_writer = view.layout.shards[shard.index()].owner == config.worker.node;
+            let placement = &view.layout.shards[shard.index()];
+            let is_beside_writer = placement.owner == config.worker.node;
+            // Its load is a commit away, and would wait for a step longer than for the blocks themselves.
+            let is_coming = placement.phase == Phase::Leaving { to: config.worker.node }
+                && matches!(follower.progress(committed), Following::Warm(_));
             // One that is still in memory from its service here is about to be offered.
-            let committed = committed.filter(|_| !loads.has(shard) && now >= follower.retry_at);
+            let committed =
+                committed.filter(|_| !loads.has(shard) && !is_coming && now >= follower.retry_at);
             let step = committed.and_then(|at| follower.begin_step(at, is_beside_writer));
             step.into_iter().for_each(|work| disk.push(view, shard, work));
         }

@@ -23,6 +23,8 @@ struct Bench {
     tries: usize,
     /// Unset to play another shard whose block finds no room, so that nothing is committed.
     commits: bool,
+    /// The disk does none of this shard's tasks.
+    stalled: Option<ShardId>,
 }
 
 impl Bench {
@@ -43,8 +45,8 @@ impl Bench {
 
         let disk = MemDisk::new();
         let disks = ShardId::all(shards).map(|shard| ShardDisk::new(disk.shard(shard))).collect();
-        let mut bench =
-            Bench { rig, disk, disks, now: Now::default(), serial: 0, tries: 400, commits: true };
+        let (now, serial, stalled) = Default::default();
+        let mut bench = Bench { rig, disk, disks, now, serial, tries: 400, commits: true, stalled };
         (0..3).for_each(|_| bench.step());
         bench.rig.view.layout.shards.iter_mut().for_each(|it| it.phase = Phase::Serving);
         bench.step();
@@ -63,6 +65,9 @@ impl Bench {
             self.rig.worker.tick(self.now);
             while let Some(task) = self.rig.worker.poll_disk() {
                 let shard = task.shard;
+                if self.stalled == Some(shard) {
+                    continue;
+                }
                 for done in self.disks[shard.index()].run(vec![task]) {
                     self.rig.worker.handle_disk(self.now, shard, done);
                 }

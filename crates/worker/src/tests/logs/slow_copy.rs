@@ -18,7 +18,7 @@ impl Bench {
         let address = SocketAddr::from(([127, 0, 0, 1], 2));
         let workers = vec![Some(Member { address, incarnation: Incarnation(2) })];
         self.rig.view.layout.nodes.insert(OTHER, Node { workers, is_draining: false });
-        self.rig.view.layout.shards[0].copies.push(OTHER);
+        self.rig.view.layout.shards.iter_mut().for_each(|it| it.copies.push(OTHER));
         self.wait(1);
         let link_to_it = |action| match action {
             Action::Connect(link, to) if to == address => Some(link),
@@ -27,21 +27,24 @@ impl Bench {
         std::iter::from_fn(|| self.rig.worker.links().poll_action()).find_map(link_to_it).unwrap()
     }
 
-    fn take_jobs(&mut self, link: Link) -> Vec<Job> {
+    fn take_jobs(&mut self, link: Link) -> Vec<(ShardId, Job)> {
         let sent = std::mem::take(self.rig.worker.links().out(link));
         let jobs = Frames(&sent).filter_map(|frame| {
             let Ok(Frame::Message(message)) = frame else { return None };
-            let WorkerToWorker::Job(.., job) = message.decode()? else { return None };
-            Some(job)
+            let WorkerToWorker::Job(shard, .., job) = message.decode()? else { return None };
+            Some((shard, job))
         });
         jobs.collect()
     }
 
     fn do_jobs(&mut self, link: Link, replica: &mut Replica) {
-        let now = self.now.time;
-        for ack in replica.run(self.take_jobs(link)) {
-            self.writer().handle_ack(OTHER, ack, now);
-        }
+        let jobs = self.take_jobs(link).into_iter().map(|(_, job)| job).collect();
+        self.do_jobs_of(SHARD, jobs, replica);
+    }
+
+    fn do_jobs_of(&mut self, shard: ShardId, jobs: Vec<Job>, replica: &mut Replica) {
+        let writer = &mut self.rig.worker.cx.shards.get_mut(shard).unwrap().writer;
+        replica.run(jobs).into_iter().for_each(|ack| writer.handle_ack(OTHER, ack, self.now.time));
     }
 }
 
@@ -95,9 +98,40 @@ fn a_refills_window_grows_with_the_logs_queue_to_four_times_its_size() {
             bench.rig.worker.tick(bench.now);
         }
         let jobs = bench.take_jobs(link);
-        let chunks = jobs.iter().filter(|job| matches!(job.work, Work::Chunk(_)));
+        let chunks =
+            jobs.iter().map(|(_, job)| job).filter(|job| matches!(job.work, Work::Chunk(_)));
         let sent_kib =
             chunks.map(|job| job.work.bytes().next_multiple_of(4 * KIB)).sum::<usize>() / KIB;
         assert!(sent_kib.abs_diff(window_kib) < 32, "{sent_kib} KiB beside {queued_kib} KiB");
     }
+}
+
+#[test]
+fn a_refill_that_commits_wait_for_hurries_the_one_under_way_and_passes_those_that_wait() {
+    const URGENT: ShardId = ShardId(2);
+    let mut bench = Bench::new(3, Tuning::default());
+    (0..3 * 256).for_each(|key| assert!(bench.set(key % 3, key, 16 * KIB)));
+    bench.wait(1);
+    bench.stalled = Some(URGENT);
+    assert!(bench.set(URGENT.index(), 0, 1));
+    let link = bench.add_copy();
+    let (disk, cluster) = (MemDisk::new(), bench.rig.view.cluster);
+    let mut replicas: Vec<_> =
+        ShardId::all(3).map(|it| Replica::new(disk.shard(it), cluster, it)).collect();
+
+    // The urgent shard's copy is the last to say that it is empty, so another refill has begun by then.
+    let (mut jobs, mut begun) = (Vec::new(), Vec::new());
+    for step in 0..400 {
+        jobs.extend(bench.take_jobs(link));
+        for (shard, job) in jobs.extract_if(.., |(shard, _)| *shard != URGENT || step > 2) {
+            if matches!(job.work, Work::Chunk(_)) && begun.iter().all(|&(it, _)| it != shard) {
+                begun.push((shard, STEP * step));
+            }
+            bench.do_jobs_of(shard, vec![job], &mut replicas[shard.index()]);
+        }
+        bench.step();
+    }
+    assert_eq!(Vec::from_iter(begun.iter().map(|(shard, _)| shard.0)), [0, 2, 1]);
+    // At the pace for late commits, the first would take half a second.
+    assert!(begun[1].1 < Duration::from_millis(150), "{begun:?}");
 }
