@@ -66,14 +66,21 @@ impl Moves {
             layout.nodes.keys().filter(|&&it| may_avoid && complaints.is_avoided(it)).collect();
         // A move pauses its shard, and the shares would change again if that node came back.
         let may_even_out = layout.nodes.keys().all(|&node| !census.get(node).is_awaited);
-        // A shard that has just failed over is the one to send back, once it serves.
-        let is_loading = |shard: &ShardId| {
-            let stage = cx.heard[shard.index()].state.as_ref().map(|state| &state.stage);
-            matches!(cx.placement(*shard).phase, Phase::Loading(_))
-                && !matches!(stage, Some(Stage::Unloadable(_)))
+        // A shard that is failing over is the one to send back, once it serves. Until then the shares
+        // are not final, so its copies neither take nor give any other for the sake of evening out.
+        let is_failing_over = |shard: &ShardId| match cx.placement(*shard).phase {
+            Phase::Serving => false,
+            Phase::Leaving { to } => {
+                to != cx.placement(*shard).owner && !self.planned.contains_key(shard)
+            }
+            Phase::Loading(_) => {
+                let stage = cx.heard[shard.index()].state.as_ref().map(|state| &state.stage);
+                !matches!(stage, Some(Stage::Unloadable(_)))
+            }
         };
-        let loading = ShardId::all(layout.shards.len()).filter(is_loading);
-        let loading: BTreeSet<_> = loading.map(|shard| cx.placement(shard).owner).collect();
+        let unsettled = ShardId::all(layout.shards.len()).filter(is_failing_over);
+        let unsettled: BTreeSet<_> =
+            unsettled.flat_map(|shard| cx.placement(shard).copies.iter().copied()).collect();
         loop {
             let is_open = |node: &NodeId| !avoided.contains(&node) && !room.crowded.contains(node);
             let takers = || census.trusted_takers().filter(|(node, _)| is_open(node));
@@ -89,7 +96,8 @@ impl Moves {
                 (may_even_out
                     && tally.is_willing
                     && !tally.is_sick
-                    && !loading.contains(&node)
+                    && (!(unsettled.contains(&node) || unsettled.contains(&to))
+                        || planted("even out during a failover"))
                     && tally.owned > emptiest.owned + 1)
                     || (tally.owned > 0 && (must_empty(node) || avoided.contains(&&node)))
             };

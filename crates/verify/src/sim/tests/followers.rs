@@ -121,6 +121,28 @@ fn an_owner_that_hands_a_shard_to_its_follower_follows_it_with_no_read() {
 }
 
 #[test]
+fn only_a_killed_workers_own_shards_move() {
+    guards_against("even out during a failover", |seed| {
+        let world = &mut cluster_with(seed, 6, 2, 1, |shape| {
+            (shape.settings.shards, shape.roaming, shape.has_followers) = (24, 24, true);
+            (shape.on_crash, shape.max_think_us) = (OnCrash::Recover, 200_000);
+        });
+        play(world, 4000);
+        let placements = |world: &World| {
+            Vec::from_iter(status(world).shards.iter().map(|it| it.placement.clone()))
+        };
+        let before = placements(world);
+        world.kill(worker_on(world, 5), true, Duration::from_millis(25));
+        play(world, 6000);
+        for (shard, (old, new)) in before.iter().zip(placements(world)).enumerate() {
+            let is_as_due = old.owner == new.owner && (old.owner.0 == 5 || old.epoch == new.epoch);
+            ensure(is_as_due, format!("shard {shard} has moved"))?;
+        }
+        end(world)
+    });
+}
+
+#[test]
 fn a_new_leader_takes_on_the_followers_that_it_finds() {
     for seed in 0..3 {
         let world = &mut followed(seed);
