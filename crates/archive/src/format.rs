@@ -133,6 +133,10 @@ impl ObjectId {
         ObjectId { period, node, random: rand::random() }
     }
 
+    pub fn folder(&self) -> String {
+        format!("{}/{:010}", Self::FOLDER, self.period)
+    }
+
     /// The reverse of `to_string`.
     pub fn parse(name: &str) -> Option<ObjectId> {
         let (period, rest) = name.strip_prefix(Self::FOLDER)?.strip_prefix('/')?.split_once('/')?;
@@ -144,7 +148,7 @@ impl ObjectId {
 
 impl fmt::Display for ObjectId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/{:010}/{}-{:016x}", Self::FOLDER, self.period, self.node.0, self.random)
+        write!(f, "{}/{}-{:016x}", self.folder(), self.node.0, self.random)
     }
 }
 

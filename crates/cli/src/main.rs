@@ -17,6 +17,7 @@ mod restart;
 mod rewind;
 mod standby;
 mod status;
+mod switchover;
 mod target;
 mod top;
 mod up;
@@ -59,6 +60,8 @@ enum Command {
     Restore(backup::RestoreArgs),
     /// Open a standby with the last cut of its archive, and end that archive
     Promote(standby::PromoteArgs),
+    /// Close a cluster, archive all that it has answered, and promote its standby
+    Switchover(switchover::Args),
     /// Print the changes that an archive holds, as lines of JSON
     Changes(changes::Args),
     /// Copy a running Redis or Redis Cluster into a running cluster, and verify the copy
@@ -109,6 +112,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
         Command::Promote(args) => standby::promote(args),
+        Command::Switchover(args) => switchover::run(args),
         Command::Changes(args) => changes::run(args),
         Command::Import(args) => import::run(args),
         Command::Rewind(args) => rewind::run(args),

@@ -16,6 +16,11 @@ pub struct Target {
 }
 
 impl Target {
+    /// From a path that may be either.
+    pub fn at(path: PathBuf) -> Target {
+        Target { config: (!path.is_dir()).then(|| path.clone()), dir: path }
+    }
+
     /// For a command that talks to the cluster.
     pub fn cluster(&self) -> anyhow::Result<Cluster> {
         Ok(match &self.config {

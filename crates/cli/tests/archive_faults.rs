@@ -87,10 +87,6 @@ fn blocks_that_wait_for_the_archive_outlast_compactions_moves_and_a_crash() {
     signal_archivers(&cluster, Signal::STOP);
     churn(&cluster, 8);
     eventually("a log to be cut", || unarchived(&cluster, 0) > 0);
-    // These blocks are small, so they are only in a shared log when their copy is deleted.
-    let mut client = cluster.connect();
-    client.count(SHARDS);
-    client.commit();
     assert!(cluster.wait_until_healthy().is_healthy(), "the archive is no part of health");
     run(&cluster, "drain 1").unwrap();
     let moved = |it: usize| !cluster.dir().join(format!("node-1/shard-{it}")).exists();
@@ -123,6 +119,19 @@ fn a_shard_whose_log_is_cut_many_times_a_second_gets_its_snapshots() {
         snapshots() >= 3
     });
     assert_eq!(gaps(&cluster), 0);
+}
+
+#[test]
+fn a_drained_node_may_be_switched_off_at_once() {
+    let cluster = up(Cluster::stopped(), "--nodes 3 --workers 3");
+    churn(&cluster, 1);
+    catch_up(&cluster);
+    let mut client = cluster.connect();
+    client.count(SHARDS);
+    client.commit();
+    let committed_at = tidemark_runtime::Clock::new().now().wall;
+    run(&cluster, "drain 1").unwrap();
+    assert!(entries(&archive(&cluster)).last().unwrap().time >= committed_at);
 }
 
 #[test]

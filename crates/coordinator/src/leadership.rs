@@ -1,4 +1,4 @@
-//! What a coordinator shows the archive's indexer, which runs beside it and decides nothing for it.
+//! What a coordinator shows the archive's indexer, which runs beside it.
 
 use std::net::SocketAddr;
 
@@ -28,6 +28,13 @@ impl Coordinator {
     /// The other coordinators that have introduced themselves lately.
     pub fn colleagues(&self) -> Vec<SocketAddr> {
         self.colleagues.introduced()
+    }
+
+    /// For a leader whose archive ends with the mark of a promoted standby.
+    pub fn close_as_replaced(&mut self) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.close_as_replaced();
+        }
     }
 
     /// For the leader's status.

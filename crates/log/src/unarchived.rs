@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tidemark_dpr::{ClusterId, Incarnation, Position, ShardId};
 
 use crate::format::{FileKind, FileName};
-use crate::fs::{Fs, ReadFile, Stat, Volume, WriteFile};
+use crate::fs::{Fs, ReadFile, ReadMeter, Stat, Volume, WriteFile};
 use crate::replica::{Replay, Replica};
 use crate::shared_log::{SharedLogDir, SharedLogId, SharedLogLimits};
 
@@ -86,12 +86,13 @@ pub fn open_committed(
     cluster: ClusterId,
     shard: ShardId,
     position: Position,
+    meter: &ReadMeter,
 ) -> Option<Replay> {
     let reader = SharedLogId { cluster, worker: 0, incarnation: Incarnation(0) };
     let shared = SharedLogDir::new(volume.clone(), reader, SharedLogLimits::default());
     [false, true].into_iter().find_map(|has_moved| {
         let fs = WithMoved { volume: volume.clone(), shard, has_moved, files: BTreeMap::new() };
-        let replica = Replica::new(Box::new(fs), cluster, shard);
+        let replica = Replica::new(Box::new(fs), cluster, shard).with_meter(meter.clone());
         let mut replica = replica.with_shared_log_dir(shared.clone());
         replica.survey_beside_writer().ok()?;
         replica.open_replay(None, position)

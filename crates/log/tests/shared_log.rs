@@ -2,15 +2,17 @@
 
 mod common;
 
+use std::io;
 use std::sync::Arc;
 
 use common::{CLUSTER, load};
 use tidemark_dpr::{Epoch, Incarnation, NodeId, Position, ShardId, Time};
 use tidemark_log::Recipient::All;
 use tidemark_log::{
-    Footprint, LoadError, MemDisk, Replica, SharedLog, SharedLogDir, SharedLogId, SharedLogLimits,
-    Volume, Writer,
+    BlockFinder, Footprint, Fs, LoadError, MemDisk, ReadFile, ReadMeter, Replica, SharedLog,
+    SharedLogDir, SharedLogId, SharedLogLimits, Stat, Volume, WriteFile, Writer,
 };
+use tidemark_proto::copy::Payload;
 use tidemark_proto::{CopyState, Job};
 
 const NODE: NodeId = NodeId(0);
@@ -329,4 +331,68 @@ fn a_bad_sector_in_a_shared_log_costs_no_other_block_and_a_flipped_bit_costs_non
     for (shard, &tip) in tips.iter().enumerate() {
         assert_eq!(load(&mut successor.replica(shard), tip).unwrap(), blocks(&["a"], shard));
     }
+}
+
+/// A copy's directory on a node with an archive. Its segments stay where they are.
+struct Keeping(Box<dyn Fs>);
+
+impl Fs for Keeping {
+    fn keeps_unarchived(&self) -> bool {
+        true
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        if name.ends_with(".log") { Ok(()) } else { self.0.remove(name) }
+    }
+
+    fn location(&self) -> String {
+        self.0.location()
+    }
+
+    fn list(&mut self) -> io::Result<Vec<(String, Stat)>> {
+        self.0.list()
+    }
+
+    fn create(&mut self, name: &str) -> io::Result<Box<dyn WriteFile>> {
+        self.0.create(name)
+    }
+
+    fn open(&mut self, name: &str) -> io::Result<Box<dyn ReadFile>> {
+        self.0.open(name)
+    }
+
+    fn sync_dir(&mut self) -> io::Result<()> {
+        self.0.sync_dir()
+    }
+
+    fn remove_dir(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn free_bytes(&mut self) -> Option<u64> {
+        None
+    }
+}
+
+#[test]
+fn the_archive_finds_a_staged_block_even_after_its_copy_and_shared_log_are_deleted() {
+    let (disk, shard) = (MemDisk::new(), ShardId(3));
+    let process = &mut Process::founding(&disk);
+    let tip = ["a", "b"].map(|text| process.checkpoint(text))[1][3];
+    let find = || {
+        let mut finder = BlockFinder::new(Arc::new(disk.clone()), CLUSTER, ReadMeter::default());
+        let mut found = Vec::new();
+        let mut give = |_, block: Payload| {
+            found.push(String::from_utf8_lossy(&block.bytes).into_owned());
+            Ok(())
+        };
+        finder.begin_round();
+        finder.read(shard, Position::default(), tip, &mut give).map(|()| found).unwrap()
+    };
+    assert_eq!(find(), blocks(&["a", "b"], 3));
+
+    let copy = Replica::new(Box::new(Keeping(disk.shard(shard))), CLUSTER, shard);
+    copy.with_shared_log_dir(Process::idle(&disk, 1, 2).shared_log_dir).discard().unwrap();
+    shared_log_files(&disk).iter().for_each(|name| disk.dir("spool").remove(name).unwrap());
+    assert_eq!(find(), blocks(&["a", "b"], 3));
 }

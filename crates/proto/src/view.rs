@@ -237,6 +237,24 @@ impl RestoreId {
     /// The upper half of the id of a restore that replaces only some shards.
     const OF_SOME_SHARDS: u64 = u32::from_le_bytes(*b"some") as u64;
 
+    /// The same for a switchover, which closes a cluster and changes no key.
+    const OF_SWITCHOVER: u64 = u32::from_le_bytes(*b"over") as u64;
+    /// Closes a cluster for good, since a standby has been promoted from its archive.
+    pub const REPLACED: RestoreId = RestoreId(u64::from_le_bytes(*b"replaced"));
+
+    pub fn of_switchover(random: u32) -> RestoreId {
+        RestoreId(RestoreId::OF_SWITCHOVER << 32 | u64::from(random))
+    }
+
+    pub fn is_of_switchover(self) -> bool {
+        self.0 >> 32 == RestoreId::OF_SWITCHOVER
+    }
+
+    /// False if it only keeps clients out.
+    pub fn changes_keys(self) -> bool {
+        !self.is_of_switchover() && self != RestoreId::REPLACED
+    }
+
     pub fn of_some_shards(random: u32) -> RestoreId {
         RestoreId(RestoreId::OF_SOME_SHARDS << 32 | u64::from(random))
     }

@@ -51,7 +51,7 @@ impl Chain {
     }
 
     pub fn continues_to<'a>(&self, sample: &'a Sample) -> Option<&'a Vec<Position>> {
-        sample.positions.as_ref().filter(|_| sample.restore == self.restore)
+        sample.positions.as_ref().filter(|_| !sample.follows_restore(self.restore))
     }
 
     pub fn set_base(&mut self, shard: ShardId, position: Position, since: u64) {

@@ -290,7 +290,9 @@ impl Indexer {
             Some((entry.number, cut))
         });
         let phase = match cut {
-            _ if is_promoted => refuse("a standby has been promoted from this archive"),
+            _ if is_promoted => {
+                Phase::Refused { why: "a standby has been promoted from it".into(), is_sure }
+            }
             Some((_, cut)) if cluster.lacks(cut.resume.point) => {
                 refuse("the archive has commits that this cluster lacks, as after a rewind")
             }
@@ -341,7 +343,7 @@ impl Indexer {
             self.queue.drain(..self.queue.len().saturating_sub(1));
         }
         let Some(Cut { serial, sample, .. }) = self.queue.front() else { return };
-        if chain.take_if(|it| it.restore != sample.restore).is_some() {
+        if chain.take_if(|it| sample.follows_restore(it.restore)).is_some() {
             self.orders.clear();
         }
         if chain.is_none() {

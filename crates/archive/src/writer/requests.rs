@@ -121,15 +121,15 @@ fn check(index: &Index, cluster: ClusterId, newest: &Entry, unchecked: u64) -> R
             Ok(entry) => entry,
         };
         for extent in entry.cut().into_iter().flat_map(ArchivedCut::extents) {
-            let size: &mut u64 = sizes.entry(extent.object.to_string()).or_default();
+            let size: &mut u64 = sizes.entry(extent.object).or_default();
             *size = (extent.offset + extent.bytes).max(*size);
         }
     }
-    let folders = sizes.keys().filter_map(|it| Some(it.rsplit_once('/')?.0.to_owned()));
-    for folder in BTreeSet::from_iter(folders) {
+    for folder in BTreeSet::from_iter(sizes.keys().map(ObjectId::folder)) {
         for object in index.bucket().list(&folder)? {
-            if sizes.get(&object.name).is_some_and(|&size| size <= object.bytes) {
-                sizes.remove(&object.name);
+            let is_whole = |id: &ObjectId| sizes.get(id).is_some_and(|&it| it <= object.bytes);
+            if let Some(id) = ObjectId::parse(&object.name).filter(is_whole) {
+                sizes.remove(&id);
             }
         }
     }

@@ -9,6 +9,7 @@ use tidemark_dpr::{Now, Position, Time, WallTime};
 use tidemark_proto::{Point, RestoreId, View};
 
 const EVERY: Duration = Duration::from_secs(1);
+const AWAITED_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub struct Sample {
@@ -20,10 +21,19 @@ pub struct Sample {
     pub positions: Option<Vec<Position>>,
 }
 
+impl Sample {
+    /// Whether some restore has changed keys since a cut whose last restore was `earlier`.
+    pub fn follows_restore(&self, earlier: Option<RestoreId>) -> bool {
+        self.restore != earlier && self.restore.is_some_and(RestoreId::changes_keys)
+    }
+}
+
 #[derive(Default)]
 pub struct Sampler {
     due_at: Time,
     noted: Option<Sample>,
+    /// The progress of the last cut, and when that was given out.
+    last: (u64, Time),
 }
 
 impl Sampler {
@@ -35,12 +45,17 @@ impl Sampler {
         decided: &View,
         positions: &[Position],
     ) -> Option<Sample> {
-        if self.noted.is_none() && now.time >= self.due_at {
+        // Clients wait for a switchover, and that waits for the last commit to be archived.
+        let is_awaited = announced.restore.as_ref().is_some_and(|it| it.id.is_of_switchover())
+            && announced.point().progress > self.last.0
+            && now.time >= self.last.1 + AWAITED_EVERY;
+        if self.noted.is_none() && (now.time >= self.due_at || is_awaited) {
             self.noted = note(announced, decided, positions);
         }
         let noted = self.noted.take_if(|it| it.point.progress <= announced.point().progress)?;
         // It keeps its rhythm, but does not make up for seconds that it has missed.
-        self.due_at = (self.due_at + EVERY).max(now.time + EVERY / 2);
+        self.due_at = (self.due_at.min(now.time) + EVERY).max(now.time + EVERY / 2);
+        self.last = (noted.point.progress, now.time);
         let point = Point { era: announced.point().era, ..noted.point };
         Some(Sample { time: now.wall, point, ..noted })
     }
@@ -53,11 +68,12 @@ fn note(announced: &View, decided: &View, positions: &[Position]) -> Option<Samp
     let mut shards =
         positions.iter().zip(announced.layout.shards.iter().zip(&decided.layout.shards));
     let is_giving_up = shards.any(|(at, (old, new))| at.is_fresh_start() && old.epoch != new.epoch);
-    let unfinished = decided.restore.as_ref().or(announced.restore.as_ref());
+    let closed = decided.restore.iter().chain(&announced.restore);
+    let unfinished = closed.map(|it| it.id).find(|it| it.changes_keys());
     (!is_held && !is_giving_up).then(|| Sample {
         time: WallTime::default(),
         point: decided.point(),
-        restore: unfinished.map(|it| it.id).or(decided.restored),
+        restore: unfinished.or(decided.restored),
         positions: unfinished.is_none().then(|| positions.to_vec()),
     })
 }

@@ -108,7 +108,9 @@ impl Uploader {
             if began.elapsed() > SNAPSHOTS_WITHIN {
                 return Outcome::Deferred;
             }
-            let Some(replay) = open_committed(&self.volume, order.cluster, shard, to) else {
+            let Some(replay) =
+                open_committed(&self.volume, order.cluster, shard, to, &self.activity.meter)
+            else {
                 return Outcome::Lacking;
             };
             let (mut batch, mut chunks) = (Batch::default(), Vec::new());

@@ -169,6 +169,10 @@ impl Leader {
         Leadership { term, is_confirmed, announced, decided, positions: finder.positions() }
     }
 
+    pub fn close_as_replaced(&mut self) {
+        operator::close_as_replaced(&mut self.cx);
+    }
+
     pub fn note_archive(&mut self, status: ArchiveStatus) {
         self.notes.archive = Some(status);
     }

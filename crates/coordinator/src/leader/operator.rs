@@ -20,6 +20,10 @@ pub enum OrderError {
     OtherKindOfRestore,
     #[error("a restore of other shards is unfinished, and this one must include them")]
     OtherShards,
+    #[error("a switchover has closed this cluster; run that again, or with --undo")]
+    SwitchingOver,
+    #[error("a standby has taken this cluster's place, so it stays closed; start a new one")]
+    Replaced,
 }
 
 pub fn set_draining(cx: &mut Context, id: NodeId, is_draining: bool) -> Result<(), OrderError> {
@@ -38,13 +42,27 @@ pub fn set_draining(cx: &mut Context, id: NodeId, is_draining: bool) -> Result<(
     Ok(())
 }
 
+/// Closes the cluster for good.
+pub fn close_as_replaced(cx: &mut Context) {
+    let replaced = Restore { id: RestoreId::REPLACED, is_filling: false, shards: Vec::new() };
+    if cx.view.restore.as_ref() != Some(&replaced) {
+        tracing::warn!("a standby has been promoted from this cluster's archive, so it closes");
+        cx.decide(Change::Restore(replaced));
+    }
+}
+
 /// Any step may be repeated. The newest restore to close the cluster has it.
 pub fn restore(cx: &mut Context, id: RestoreId, step: RestoreStep) -> Result<(), OrderError> {
     let current = cx.view.restore.as_ref();
     let next = match (step, current) {
+        (_, Some(it)) if it.id == RestoreId::REPLACED => return Err(OrderError::Replaced),
+        (_, Some(it)) if it.id.is_of_switchover() && it.id != id => {
+            return Err(OrderError::SwitchingOver);
+        }
         // Either would open the cluster on what the other has half written.
         (RestoreStep::Close | RestoreStep::CloseFor(_), Some(it))
-            if it.id.is_of_some_shards() != id.is_of_some_shards() =>
+            if it.id.is_of_some_shards() != id.is_of_some_shards()
+                || it.id.is_of_switchover() != id.is_of_switchover() =>
         {
             return Err(OrderError::OtherKindOfRestore);
         }

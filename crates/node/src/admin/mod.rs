@@ -18,14 +18,14 @@ use std::{io, thread};
 
 pub use coordinators::is_last_coordinator;
 pub use report::{Report, is_ready, runs};
-use tidemark_dpr::NodeId;
 use tidemark_dpr::probe::planted;
+use tidemark_dpr::{NodeId, WallTime};
 use tidemark_proto::problems::{
     IS_A_STANDBY, last_witness, still_a_witness, why_no_only_witness, why_no_taker,
 };
 use tidemark_proto::{
-    ClusterStatus, CoordinatorToOperator, Dispute, Event, Frames, Links, NameDigest, NamedQuestion,
-    OperatorToCoordinator, RestoreId, RestoreStep, Risk, ShardStatus, Trust,
+    ArchiveStatus, ClusterStatus, CoordinatorToOperator, Dispute, Event, Frames, Links, NameDigest,
+    NamedQuestion, OperatorToCoordinator, RestoreId, RestoreStep, Risk, ShardStatus, Trust,
 };
 use tidemark_runtime::{Hub, Security};
 
@@ -177,6 +177,7 @@ impl Admin {
             if left == 0 && !is_needed_as_witness(&status, node) {
                 let Some(other) = self.first_uninformed(&status) else {
                     cluster_ports::await_closed(&status, node);
+                    self.await_archive(&status);
                     return Ok(held.count());
                 };
                 if emptied_at.get_or_insert_with(Instant::now).elapsed() > DRAIN_TIMEOUT {
@@ -194,6 +195,21 @@ impl Admin {
             if !status.draining.contains(&node) {
                 return Err(AdminError::Undone(node));
             }
+        }
+    }
+
+    /// A copy that has moved begins with a snapshot, so only the old one may have the last seconds of
+    /// its log. This waits until the archive has all that is committed, unless that falls behind.
+    fn await_archive(&self, status: &ClusterStatus) {
+        let Some(ArchiveStatus { cut: Some((_, time)), lag, .. }) = status.archive else { return };
+        let now = WallTime(time.0 + lag.as_millis() as u64);
+        let is_coming =
+            |it: ArchiveStatus| it.problem.is_none() && it.cut.is_some_and(|it| it.1 <= now);
+        let give_up_at = Instant::now() + DRAIN_TIMEOUT;
+        while Instant::now() < give_up_at
+            && self.status().is_ok_and(|it| it.archive.is_some_and(is_coming))
+        {
+            thread::sleep(DRAIN_POLL);
         }
     }
 

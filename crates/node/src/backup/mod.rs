@@ -23,6 +23,7 @@ mod restore;
 mod shards;
 mod source;
 mod standby;
+mod switchover;
 mod take;
 mod target;
 
@@ -37,6 +38,7 @@ pub use self::restore::restore;
 pub use self::shards::{lost_shards, restore_shards, share_code, start_empty};
 pub use self::source::Source;
 pub use self::standby::{Progress, Standby, follow};
+pub use self::switchover::{switch_over, undo_switchover};
 pub use self::take::{take, take_to};
 
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +63,18 @@ pub enum BackupError {
     UnknownArchive,
     #[error("the standby follows another cluster's archive")]
     OtherArchive,
+    #[error("the cluster has no `archive`, so no standby can follow it")]
+    NothingToFollow,
+    #[error("nothing was closed, since {0}")]
+    TooEarlyToSwitch(String),
+    #[error(
+        "the switchover stopped, and the old cluster may be closed: {0}. Run it again, or with --undo"
+    )]
+    SwitchoverStopped(String),
+    #[error(
+        "a standby has been promoted, so this cluster stays closed; run the switchover again if that is not open"
+    )]
+    Promoted,
     #[error(transparent)]
     Archive(#[from] ArchiveError),
     #[error("{path} is damaged: {why}; use another backup")]

@@ -96,8 +96,12 @@ impl Target {
         Ok(Target { reactor, admin, id, session: new_session(), shards, lanes })
     }
 
+    pub fn view(&mut self) -> &View {
+        self.reactor.core().view().expect("it connected with one")
+    }
+
     pub fn restore(&mut self) -> Option<Restore> {
-        self.reactor.core().view().expect("it connected with one").restore.clone()
+        self.view().restore.clone()
     }
 
     /// Closes the cluster, and leaves it empty. If a client has just written to it, opens it again
@@ -142,7 +146,7 @@ impl Target {
         };
         let (mut ask_at, give_up) = (self.reactor.now().time, self.reactor.now().time + TIMEOUT);
         let mut trouble = Stop::Unannounced;
-        while !is_taken(self.reactor.core().view().expect("it connected with one")) {
+        while !is_taken(self.view()) {
             let now = self.reactor.now().time;
             if now >= give_up {
                 return Err(trouble);
@@ -175,7 +179,7 @@ impl Target {
         Ok(sizes.all(|size| matches!(size, Ok(Item::Int(0) | Item::Array(0)))))
     }
 
-    fn on_every_shard(&mut self, words: &[&[u8]]) -> Result<Vec<Answer>, Stop> {
+    pub fn on_every_shard(&mut self, words: &[&[u8]]) -> Result<Vec<Answer>, Stop> {
         let mut commands = Vec::new();
         encode_command(&mut commands, words);
         ShardId::all(self.shards).map(|shard| self.run(shard, &commands)).collect()
@@ -194,7 +198,7 @@ impl Target {
     }
 
     pub fn cluster(&mut self) -> ClusterId {
-        self.reactor.core().view().expect("it connected with one").cluster
+        self.view().cluster
     }
 
     pub fn shards(&self) -> usize {
@@ -206,8 +210,8 @@ impl Target {
     }
 
     pub fn serving_shards(&mut self) -> Vec<ShardId> {
-        let layout = &self.reactor.core().view().expect("it connected with one").layout;
-        ShardId::all(self.shards).filter(|&shard| layout.route(shard).is_some()).collect()
+        let layout = &self.view().layout;
+        ShardId::all(layout.shards.len()).filter(|&shard| layout.route(shard).is_some()).collect()
     }
 
     pub fn call(&mut self, shard: ShardId, words: &[&[u8]]) -> Result<Reply, Stop> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_proto::{CopyState, CopyStatus, Phase, Risk, ShardState, Stage};
+use tidemark_proto::{CopyState, CopyStatus, Phase, RestoreId, Risk, ShardState, Stage};
 
 use super::ailing::Ailments;
 use super::losses::LoadFailures;
@@ -20,6 +20,8 @@ pub const NOTABLE_LAG_BYTES: u64 = 16 << 20;
 
 const UNFINISHED_RESTORE: &str =
     "closed to clients until a restore finishes; if none is running, run `tidemark restore` again";
+const SWITCHING_OVER: &str = "closed to clients for a switchover; if none is running, run `tidemark switchover` again, or with --undo";
+const REPLACED: &str = "closed to clients for good, since a standby has taken this cluster's place";
 
 pub struct Problems<'a> {
     pub(super) cx: &'a Context,
@@ -86,10 +88,15 @@ impl Problems<'_> {
             _ => return Some(format!("loading on node {}", placement.owner)),
         };
         if let Some(restore) = &self.cx.announced.restore {
-            let flag = if restore.id.is_of_some_shards() { ", with the same --shards" } else { "" };
+            let (why, flag) = match restore.id {
+                RestoreId::REPLACED => (REPLACED, ""),
+                id if id.is_of_switchover() => (SWITCHING_OVER, ""),
+                id if id.is_of_some_shards() => (UNFINISHED_RESTORE, ", with the same --shards"),
+                _ => (UNFINISHED_RESTORE, ""),
+            };
             // Such a problem may be what stopped the restore, and would stop the next.
             let also = self.durability_problem(now, shard, state).map(|it| format!("; {it}"));
-            return Some(format!("{UNFINISHED_RESTORE}{flag}{}", also.unwrap_or_default()));
+            return Some(format!("{why}{flag}{}", also.unwrap_or_default()));
         }
         if let Some(to) = self.moves.target_of(shard) {
             let why = state.copies.iter().filter(|copy| copy.node == to).find_map(copy_problem);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, thread};
 
 use mio::Waker;
@@ -18,9 +18,6 @@ use tidemark_runtime::{Hub, Security};
 
 use super::{POLL_EVERY, SILENCE};
 use crate::data_dir::DataDir;
-
-/// It tries this often while no leader answers, so that a new one soon has every node.
-const SEARCH_EVERY: Duration = Duration::from_millis(100);
 
 pub struct ArchiverOptions {
     pub url: Url,
@@ -54,12 +51,11 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
     let (mut links, mut events, mut releases) = (Links::default(), Vec::new(), Releases::default());
     // Each coordinator's link, and when that was made or last heard.
     let mut peers = BTreeMap::<SocketAddr, (Link, Instant)>::new();
-    let (mut colleagues, mut polled_at, mut poll_after) =
-        (BTreeSet::new(), Instant::now(), Duration::ZERO);
+    let (mut colleagues, mut poll_at) = (BTreeSet::new(), Instant::now());
     loop {
         let now = Instant::now();
-        if now >= polled_at + poll_after {
-            (polled_at, poll_after) = (now, SEARCH_EVERY);
+        if now >= poll_at {
+            poll_at = now + POLL_EVERY;
             peers.retain(|_, &mut (link, heard_at)| {
                 if now - heard_at > SILENCE {
                     links.close(link);
@@ -70,7 +66,7 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
                 peers.entry(address).or_insert_with(|| (links.connect(address), now));
             }
             // The leader asks the other copies once this node has been silent for a while.
-            if !runs.is_stuck(now) {
+            if !runs.is_stuck(now) && !snapshots.is_stuck(now) {
                 let names = Vec::from_iter(unarchived.list().into_iter().flatten().map(|it| it.0));
                 let shards =
                     BTreeSet::from_iter(names.iter().filter_map(|it| unarchived_shard(it)));
@@ -82,7 +78,7 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
         }
         [&mut runs, &mut snapshots].into_iter().for_each(|lane| lane.turn(&mut links));
         hub.flush(&mut links);
-        let timeout = (polled_at + poll_after).saturating_duration_since(Instant::now());
+        let timeout = poll_at.saturating_duration_since(Instant::now());
         hub.poll(&mut links, Some(timeout), &mut events)?;
         for event in events.drain(..) {
             let Event::Received(link, bytes) = event else { continue };
@@ -92,10 +88,10 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
                 match message {
                     ToUploader::Colleagues(all) => colleagues.extend(all),
                     ToUploader::Progress(poll, progress) => {
-                        poll_after = POLL_EVERY;
                         // Those that are left are released again by the next answer.
                         let released = releases.handle_progress(poll, progress).into_iter();
-                        let in_time = released.take_while(|_| polled_at.elapsed() < SILENCE / 4);
+                        let in_time =
+                            released.take_while(|_| Instant::now() < poll_at + POLL_EVERY);
                         in_time.for_each(|name| drop(unarchived.remove(&name)));
                     }
                     ToUploader::Order(order) => match order.task {

@@ -150,6 +150,9 @@ impl Indexing {
         }
         leading.problem.clone_from(&status.problem);
         coordinator.note_archive(status);
+        if indexer.is_promoted() {
+            coordinator.close_as_replaced();
+        }
     }
 
     /// For a leader that has stopped with no successor: waits a moment for its last cut to be archived.

@@ -1,0 +1,113 @@
+//! Handing the service to a standby, and what becomes of the old cluster.
+
+mod common;
+
+use std::thread;
+
+use common::*;
+
+const SHARDS: usize = 4;
+
+fn run(cluster: &Cluster, words: &str) -> Result<String, String> {
+    let mut running = Running::spawn(cluster.command(words));
+    if running.wait_for_exit().success() { Ok(running.output()) } else { Err(running.output()) }
+}
+
+struct Pair {
+    follower: Running,
+    old: Cluster,
+    standby: Cluster,
+    url: String,
+}
+
+impl Pair {
+    fn start(flags: &str) -> Pair {
+        let (mut old, standby) = (Cluster::stopped(), Cluster::up("--shards 3 --workers 1"));
+        let url = old.scratch().join("archive").display().to_string();
+        old.start(&format!("--shards {SHARDS} --archive {url} --op-timeout-ms 500 {flags}"));
+        eventually("a cut", || old.status().0["archive"]["cut"].is_u64());
+        let follower = Running::spawn(standby.command(&format!("restore {url} --follow")));
+        eventually("the standby", || follower.output().contains("following"));
+        Pair { follower, old, standby, url }
+    }
+
+    fn switchover(&self) -> String {
+        format!("switchover --to {}", self.standby.dir().display())
+    }
+
+    fn wait_until_old_says(&self, words: &str) {
+        eventually(words, || self.old.status().0["problems"].to_string().contains(words));
+    }
+}
+
+#[test]
+fn a_switchover_under_load_keeps_every_answered_write_and_the_old_cluster_stays_closed() {
+    let mut pair = Pair::start("--copies 2 --workers 3");
+    let count = |shard| {
+        let (mut client, mut answered) = (pair.old.connect(), 0);
+        let increment = format!("INCR {}", key_on(shard, SHARDS));
+        client.call::<u64>(&increment).unwrap();
+        thread::spawn(move || {
+            while let Ok(count) = client.call::<u64>(&increment) {
+                answered = count;
+            }
+            answered
+        })
+    };
+    let counters = Vec::from_iter((0..SHARDS).map(count));
+    let said = run(&pair.old, &pair.switchover()).unwrap();
+    assert!(pair.follower.wait_for_exit().success());
+    let kept = pair.standby.connect().counters(SHARDS);
+    for (counter, kept) in counters.into_iter().zip(kept) {
+        // The last may have run, and not been answered.
+        let answered = counter.join().unwrap();
+        assert!(answered > 1 && (answered..=answered + 1).contains(&kept), "{answered} {kept}");
+    }
+
+    pair.wait_until_old_says("closed to clients for good");
+    assert_eq!(run(&pair.old, &pair.switchover()), Ok(said));
+    assert!(run(&pair.old, "switchover --undo").unwrap_err().contains("has been promoted"));
+    pair.old.crash();
+    pair.old.start("--no-archive --op-timeout-ms 500");
+    assert!(run(&pair.old, "switchover --undo").unwrap_err().contains("has been promoted"));
+    assert!(run(&pair.old, &format!("restore {}", pair.url)).unwrap_err().contains("stays closed"));
+    assert!(pair.old.connect().call::<()>("SET late 1").is_err());
+}
+
+#[test]
+fn an_interrupted_switchover_is_undone_with_no_gap_or_is_run_again() {
+    let pair = Pair::start("--workers 2");
+    let archiver = pair.old.status().pids("archiver")[0];
+    let interrupt = |count: u64| {
+        eventually("the archive", || {
+            pair.old.status().0["archive"]["lag_ms"].as_u64() < Some(1500)
+        });
+        signal(archiver, Signal::STOP);
+        assert_eq!(pair.old.connect().count(SHARDS), [count; SHARDS]);
+        let switchover = Running::spawn(pair.old.command(&pair.switchover()));
+        pair.wait_until_old_says("for a switchover");
+        drop(switchover);
+        signal(archiver, Signal::CONT);
+    };
+    interrupt(1);
+    assert!(pair.old.connect().call::<()>("SET late 1").is_err());
+    assert!(run(&pair.old, &format!("restore {}", pair.url)).unwrap_err().contains("--undo"));
+    assert!(run(&pair.old, "switchover --undo").unwrap().contains("open again"));
+    assert!(run(&pair.old, "switchover --undo").unwrap().contains("was not closed"));
+    interrupt(2);
+    run(&pair.old, &pair.switchover()).unwrap();
+    assert_eq!(pair.standby.connect().counters(SHARDS), [2; SHARDS]);
+    assert!(tidemark(["changes", &pair.url]).output().unwrap().status.success(), "a gap");
+}
+
+#[test]
+fn a_promotion_closes_the_old_cluster_and_a_standby_that_lags_closes_nothing() {
+    let pair = Pair::start("--workers 1");
+    signal(pair.follower.pid(), Signal::STOP);
+    assert!(run(&pair.old, &pair.switchover()).unwrap_err().contains("--follow"));
+    assert!(pair.old.status().is_healthy());
+    signal(pair.follower.pid(), Signal::CONT);
+    run(&pair.standby, "promote").unwrap();
+    pair.wait_until_old_says("closed to clients for good");
+    assert!(pair.old.connect().call::<()>("SET late 1").is_err());
+}

@@ -1,0 +1,129 @@
+//! Handing the service to a standby, with nothing lost.
+//!
+//! 1. The old cluster is closed as for a restore, under an id that leaves its archive going.
+//! 2. A read on every shard shows that each has stopped, and its commit covers all that was answered.
+//! 3. Once the index has a cut that includes that commit, the standby is promoted.
+//!
+//! Nothing but the closing and the mark is recorded, so after an interruption every step is repeated.
+//! The old cluster's leader sees the mark, and closes it for good.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use tidemark_archive::{Body, Bucket, CutLabel, Index};
+use tidemark_proto::{RestoreId, RestoreStep};
+
+use super::shards::status;
+use super::target::{Stop, Target};
+use super::{BackupError, Standby};
+use crate::Cluster;
+
+/// The old cluster is not closed while its archive, or the standby, is so many seconds behind.
+const MAX_LAG_S: u64 = 5;
+const TIMEOUT: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(20);
+
+/// Returns the last cut once `new` is open with it. `say` hears what it is waiting for.
+pub fn switch_over(
+    old: &Cluster,
+    new: &Cluster,
+    mut say: impl FnMut(&str),
+) -> Result<CutLabel, BackupError> {
+    let url = old.config.archive.as_ref().ok_or(BackupError::NothingToFollow)?;
+    let (index, mut standby) = (Index::new(Bucket::open(url)?), Standby::find(new, Some(url))?);
+    let mut visitor = Target::connect(old, None)?;
+    if standby.source != visitor.cluster() {
+        return Err(BackupError::OtherArchive);
+    }
+    if !has_mark(&index)? {
+        let id = match visitor.restore() {
+            Some(closed) if closed.id.is_of_switchover() => closed.id,
+            Some(_) => return Err(BackupError::Restoring),
+            None => {
+                say("checking that the standby keeps up");
+                require_small_lag(old, &mut standby)?;
+                RestoreId::of_switchover(rand::random())
+            }
+        };
+        let interrupted = |why: String| BackupError::SwitchoverStopped(why);
+        say("closing the old cluster");
+        let mut target = Target::connect(old, Some(id))?;
+        let progress = close(&mut target).map_err(|stop| interrupted(stop.to_string()))?;
+        say("archiving its last commits");
+        wait_for_cut(old, &index, progress).map_err(|error| interrupted(error.to_string()))?;
+        if Target::connect(old, None)?.restore().is_none() {
+            return Err(interrupted("somebody has reopened the old cluster".into()));
+        }
+    }
+    say("promoting the standby");
+    standby.promote(|done, shards| say(&format!("restoring {done}/{shards} shards")))
+}
+
+/// Reopens a cluster that a switchover has closed. Says whether it was closed.
+pub fn undo_switchover(old: &Cluster) -> Result<bool, BackupError> {
+    if let Some(url) = &old.config.archive
+        && has_mark(&Index::new(Bucket::open(url)?))?
+    {
+        return Err(BackupError::Promoted);
+    }
+    let Some(closed) = Target::connect(old, None)?.restore() else { return Ok(false) };
+    match closed.id {
+        RestoreId::REPLACED => Err(BackupError::Promoted),
+        id if id.is_of_switchover() => {
+            let opened = Target::connect(old, Some(id))?.step(RestoreStep::Open);
+            opened.map(|()| true).map_err(|stop| BackupError::SwitchoverStopped(stop.to_string()))
+        }
+        _ => Err(BackupError::Restoring),
+    }
+}
+
+fn has_mark(index: &Index) -> Result<bool, BackupError> {
+    Ok(matches!(index.end()?.body, Body::Promoted { .. }))
+}
+
+fn require_small_lag(old: &Cluster, standby: &mut Standby) -> Result<(), BackupError> {
+    let followed = standby.followed_cut();
+    let status = status(old)?;
+    let archive = status.archive.ok_or(BackupError::NothingToFollow)?;
+    let newest = archive.cut.map_or(0, |(number, _)| number);
+    let why = match (archive.problem, followed) {
+        (Some(problem), _) => format!("its archive falls behind: {problem}"),
+        _ if archive.lag.as_secs() >= MAX_LAG_S => "its archive is behind".into(),
+        _ if !status.shards.iter().all(|it| it.serves()) => "some shards do not serve".into(),
+        (_, None) => "no `tidemark restore --follow` runs for the standby".into(),
+        (_, Some(0)) => "the standby is still loading".into(),
+        (_, Some(cut)) if cut + MAX_LAG_S <= newest => {
+            format!("the standby is {} cuts behind", newest - cut)
+        }
+        _ => return Ok(()),
+    };
+    Err(BackupError::TooEarlyToSwitch(why))
+}
+
+/// Returns how far the cluster has got, once all that it has answered is committed.
+fn close(target: &mut Target) -> Result<u64, Stop> {
+    target.step(RestoreStep::Close)?;
+    target.on_every_shard(&[b"DBSIZE"])?;
+    target.commit()?;
+    Ok(target.view().point().progress)
+}
+
+/// The leader's status shows that the index is of its own history, since it adds to no other.
+fn wait_for_cut(old: &Cluster, index: &Index, progress: u64) -> Result<(), BackupError> {
+    let (give_up_at, mut read) = (Instant::now() + TIMEOUT, 0);
+    loop {
+        let archive = status(old).ok().and_then(|it| it.archive).filter(|it| it.problem.is_none());
+        if let Some((number, _)) = archive.and_then(|it| it.cut).filter(|it| it.0 > read) {
+            let entry = index.get(number)?;
+            let cut = entry.as_ref().and_then(|it| it.cut());
+            if cut.is_some_and(|it| it.resume.point.progress >= progress) {
+                return Ok(());
+            }
+            read = number;
+        }
+        if Instant::now() > give_up_at {
+            return Err(BackupError::NotServing("its archive does not catch up".into()));
+        }
+        sleep(POLL);
+    }
+}
