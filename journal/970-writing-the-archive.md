@@ -52,6 +52,10 @@ one more upload of all the data when a single shard is given up.
 It closes the old cluster as a restore does, under an id of a reserved form, so no stored format changed. The leader records another
 reserved id when it sees the mark, and nothing reopens that.
 
+## Tests changed
+
+`every_metric_in_the_alert_rules_is_exported` now gives its cluster an archive, since the lag is exported only with one.
+
 ## What is left, in order of worth
 
 1. The simulator does not run the writer. Its own model has made-up nodes, and the fault runner covers real ones.

@@ -203,7 +203,8 @@ fn silent_strangers_do_not_keep_out_a_health_check() {
 
 #[test]
 fn every_metric_in_the_alert_rules_is_exported() {
-    let cluster = Cluster::up(SMALL);
+    let mut cluster = Cluster::stopped();
+    cluster.start(&format!("{SMALL} --archive {}/archive", cluster.scratch().display()));
     let words = include_str!("../../../deploy/alerts.yml").split(['(', ')', '[', ' ', '\n']);
     let names: Vec<_> = words.filter(|word| word.starts_with("tidemark_")).collect();
     assert!(names.len() > 5);
