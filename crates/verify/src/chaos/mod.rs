@@ -36,6 +36,9 @@ use self::restores::Archive;
 use crate::checker::{Report, check};
 use crate::history::{Fault, History};
 
+/// Past every port of the cluster under test.
+const STANDBY_PORT_SHIFT: u16 = 2000;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// A new directory for the cluster, its logs, the history and the timeline
@@ -173,7 +176,7 @@ struct Shape {
     etcd: bool,
     // This checks the archive (journal/980-reading-the-archive.md). It is off as the archive is for
     // `up`, and takes about a second for each moment. Set it after changing the archive or the log.
-    /// Keep an archive, and afterwards restore and check this many moments: the last, and random ones
+    /// Keep an archive and a standby. Afterwards check that, and this many moments: the last, and random ones
     #[arg(long, value_name = "N", default_value_t = 0)]
     restores: usize,
     #[arg(long, value_name = "P", default_value_t = 7379)]
@@ -279,6 +282,10 @@ fn break_own_cluster(
     let load = Load::start(target, mix(args), libraries, seed)?;
     let archive =
         (args.shape.restores > 0).then(|| Archive::open(&args.dir, load.now())).transpose()?;
+    let start_standby = |it: &Archive| {
+        it.start_standby(args.shape.shards / 2 + 1, args.shape.port + STANDBY_PORT_SHIFT)
+    };
+    let standby = archive.as_ref().map(start_standby).transpose()?;
     let rng = SmallRng::seed_from_u64(!seed);
     let (faults, outages, ports_hit) = Default::default();
     let mut injector = Injector {
@@ -297,10 +304,14 @@ fn break_own_cluster(
     let Injector { faults, outages, ports_hit, .. } = injector;
     cluster.objections.extend(result.err().map(|error| format!("{error:#}")));
     let mut history = History { faults, outages, ports_hit, ..load.finish()? };
-    let Some(archive) = archive else { return Ok((history, cluster.stop())) };
+    let Some((archive, standby)) = archive.zip(standby) else {
+        return Ok((history, cluster.stop()));
+    };
     let (is_current, mut objections) = (archive.wait_until_current(), cluster.stop());
     let (Shape { restores, port, .. }, mut rng) = (&args.shape, SmallRng::seed_from_u64(seed));
-    match is_current.and_then(|()| archive.restore(*restores, *port, &history.workload, &mut rng)) {
+    match is_current
+        .and_then(|()| archive.restore(standby, (*restores, *port), &history.workload, &mut rng))
+    {
         Ok(restored) => history.restores = restored,
         Err(error) => objections.push(format!("{error:#}")),
     }

@@ -1,13 +1,14 @@
 //! Restores moments of a run from its archive, each into a new cluster of another shape, and reads
-//! them for the checker.
+//! them for the checker. One more is a standby, which follows the whole run.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rustix::process::Signal;
 use tidemark_archive::{ArchiveError, Bucket, Index, Moment, Timestamp, Url};
 use tidemark_dpr::{Time, WallTime};
 use tidemark_runtime::Security;
@@ -15,7 +16,7 @@ use tidemark_runtime::Security;
 use super::cluster::HEAL_TIMEOUT;
 use super::host::{self, Daemon};
 use super::load::{Target, read_restored};
-use crate::history::{FinalRead, Restored, Workload};
+use crate::history::{Restored, Workload};
 
 pub const ARCHIVE_DIR: &str = "archive";
 
@@ -48,15 +49,28 @@ impl<'a> Archive<'a> {
         })
     }
 
-    /// The newest cut, and random ones before it. A time in a gap gives the cut before the gap.
+    /// Starts a cluster that follows the archive from its first cut.
+    pub fn start_standby(&self, shards: usize, port: u16) -> Result<Standby> {
+        host::persist(HEAL_TIMEOUT, || Ok(Moment::find(&self.index, None)?))?;
+        let cluster = NewCluster::start(self.dir.join("standby"), shards, port)?;
+        let mut follow = cluster.tidemark("restore --follow")?;
+        let log = self.dir.join("follower.log");
+        let _follower = Daemon::start(follow.arg(self.dir.join(ARCHIVE_DIR)), &log)?;
+        Ok(Standby { cluster, _follower })
+    }
+
+    /// The standby once it is promoted, the newest cut, and random ones before it. A time in a gap
+    /// gives the cut before the gap.
     pub fn restore(
         &self,
-        count: usize,
-        port: u16,
+        standby: Standby,
+        (count, port): (usize, u16),
         workload: &Workload,
         rng: &mut SmallRng,
     ) -> Result<Vec<Restored>> {
         let newest = Moment::find(&self.index, None)?.time;
+        host::run(&mut standby.cluster.tidemark("promote")?)?;
+        let promoted = self.read(standby.cluster, newest, workload);
         let restore = |n| {
             let at = if n == 0 { newest.0 } else { rng.random_range(self.began.0..newest.0) };
             let time = match Moment::find(&self.index, Some(WallTime(at))) {
@@ -68,47 +82,59 @@ impl<'a> Archive<'a> {
                 found => found?.time,
             };
             let shards = rng.random_range(1..=2 * workload.shards());
-            let reads = self.restore_into(&format!("restored-{n}"), (shards, port), time, workload);
-            let reads = reads.with_context(|| format!("cannot restore {}", Timestamp(time)))?;
-            let time = Time(0) + Duration::from_millis(time.0.saturating_sub(self.began.0));
-            Ok(Restored { time, reads })
+            let cluster = NewCluster::start(self.dir.join(format!("restored-{n}")), shards, port)?;
+            let mut restore = cluster.tidemark(&format!("restore --at {}", Timestamp(time)))?;
+            host::run(restore.arg(self.dir.join(ARCHIVE_DIR)))?;
+            self.read(cluster, time, workload)
         };
-        (0..count).map(restore).collect()
+        [promoted].into_iter().chain((0..count).map(restore)).collect()
     }
 
-    fn restore_into(
-        &self,
-        name: &str,
-        (shards, port): (usize, u16),
-        time: WallTime,
-        workload: &Workload,
-    ) -> Result<Vec<FinalRead>> {
-        let (dir, program) = (self.dir.join(name), std::env::current_exe()?);
-        let tidemark = |words: &str| {
-            let mut command = Command::new(&program);
-            command.args(words.split(' ')).arg("--dir").arg(&dir);
-            command
-        };
-        let mut up =
-            tidemark(&format!("up --shards {shards} --workers 1 --lease-ms 5000 --port {port}"));
-        let log = self.dir.join(format!("{name}.log"));
-        let up = Daemon::start(&mut up, &log)?;
-        host::persist(HEAL_TIMEOUT, || {
-            let is_ready = std::fs::read_to_string(&log)?.lines().any(|it| it.starts_with("ready"));
-            ensure!(is_ready, "its cluster did not start; see {}", log.display());
-            Ok(())
-        })?;
-        let mut restore = tidemark(&format!("restore --at {}", Timestamp(time)));
-        host::run(restore.arg(self.dir.join(ARCHIVE_DIR)))?;
+    fn read(&self, cluster: NewCluster, time: WallTime, workload: &Workload) -> Result<Restored> {
         let target = Target {
             gateways: Vec::new(),
-            seeds: tidemark_client::seeds_in(&dir)?,
+            seeds: tidemark_client::seeds_in(&cluster.dir)?,
             security: Security::default(),
             has_plain_ports: false,
             op_timeout: Duration::ZERO,
         };
         let reads = read_restored(&target, workload);
-        host::halt(&[up.pid()], rustix::process::Signal::TERM)?;
-        reads
+        host::halt(&[cluster.up.pid()], Signal::TERM)?;
+        let time = Time(0) + Duration::from_millis(time.0.saturating_sub(self.began.0));
+        Ok(Restored { time, reads: reads.with_context(|| cluster.dir.display().to_string())? })
     }
+}
+
+pub struct Standby {
+    cluster: NewCluster,
+    _follower: Daemon,
+}
+
+struct NewCluster {
+    dir: PathBuf,
+    up: Daemon,
+}
+
+impl NewCluster {
+    fn start(dir: PathBuf, shards: usize, port: u16) -> Result<NewCluster> {
+        let words = format!("up --shards {shards} --workers 1 --lease-ms 5000 --port {port}");
+        let log = dir.with_extension("log");
+        let up = Daemon::start(&mut tidemark(&words, &dir)?, &log)?;
+        host::persist(HEAL_TIMEOUT, || {
+            let is_ready = std::fs::read_to_string(&log)?.lines().any(|it| it.starts_with("ready"));
+            ensure!(is_ready, "a new cluster did not start; see {}", log.display());
+            Ok(())
+        })?;
+        Ok(NewCluster { dir, up })
+    }
+
+    fn tidemark(&self, words: &str) -> Result<Command> {
+        tidemark(words, &self.dir)
+    }
+}
+
+fn tidemark(words: &str, dir: &Path) -> Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(words.split(' ')).arg("--dir").arg(dir);
+    Ok(command)
 }
