@@ -14,6 +14,9 @@ use crate::accept::SHARDS_GO_BACK;
 use crate::confirm::confirm;
 use crate::target::Target;
 
+/// Cuts are a second apart, and some more during a failover.
+const MAX_USUAL_CUT_AGE_MS: u64 = 5000;
+
 #[derive(clap::Args)]
 pub struct BackupArgs {
     /// A new or empty directory, or s3://bucket/prefix
@@ -92,6 +95,11 @@ pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let at = args.at.map(|it| it.0);
     let source = with_bar("fetching", |show| Source::open(&args.from, at, show))?;
     let (count, time, gaps) = (source.shards(), source.time(), note_gaps(source.left_out()));
+    if let (Source::Archive(moment), Some(at)) = (&source, at)
+        && at.0 > moment.time.0 + MAX_USUAL_CUT_AGE_MS
+    {
+        eprintln!("warning: the archive has no cut between {time} and the time that you gave");
+    }
     if args.check {
         with_bar("checking", |show| {
             ShardId::all(count)

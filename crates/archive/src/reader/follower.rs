@@ -1,29 +1,32 @@
 //! Going on from a moment, one entry at a time, and the mark that ends the index.
 
+use std::ops::Range;
+
 use tidemark_dpr::{ClusterId, ShardId};
 
 use super::Moment;
 use super::plan::{Plan, fetch, paths, rejected};
 use super::search::Arrivals;
 use crate::error::Result;
-use crate::{ArchiveError, Body, CutLabel, Entry, Flaw, Index};
+use crate::{ArchiveError, Body, Bucket, CutLabel, Entry, Flaw, Index};
 
 pub struct Follower {
     index: Index,
     arrivals: Arrivals,
-    /// The cut that it has got to.
+    /// The last cut whose blocks it has given.
     base: Entry,
     /// The number of the next entry. It is past a gap if that does not follow `base`.
     next: u64,
 }
 
 pub enum Arrival {
-    /// Its blocks are to be [read](Follower::read).
-    Cut(Entry),
+    Cut(Blocks),
     /// No blocks lead to this cut, so it must be loaded whole.
     CutAfterGap,
     /// No cut will follow.
-    Promoted { by: ClusterId },
+    Promoted {
+        by: ClusterId,
+    },
 }
 
 impl Follower {
@@ -39,34 +42,45 @@ impl Follower {
     /// `None` until there is something new.
     pub fn poll(&mut self) -> Result<Option<Arrival>> {
         let Some(entry) = self.arrivals.poll(self.next)? else { return Ok(None) };
-        Ok(match entry.body {
-            Body::Cut(_) if entry.number == self.base.number + 1 => Some(Arrival::Cut(entry)),
+        Ok(match &entry.body {
+            Body::Cut(cut) if entry.number == self.base.number + 1 => {
+                let plans = paths(self.base.cut(), cut);
+                let plans =
+                    plans.ok_or_else(|| self.index.damaged(entry.number, Flaw::Inconsistent))?;
+                (self.next, self.base) = (entry.number + 1, entry);
+                Some(Arrival::Cut(Blocks { bucket: self.index.bucket().clone(), plans }))
+            }
             Body::Cut(_) => Some(Arrival::CutAfterGap),
-            Body::Promoted { by } => Some(Arrival::Promoted { by }),
+            &Body::Promoted { by } => Some(Arrival::Promoted { by }),
             Body::Gap { .. } => {
                 self.next += 1;
                 None
             }
         })
     }
+}
 
-    /// Gives `apply` the blocks that lead to a cut that has just arrived, each shard's in order.
+/// Each shard's blocks from one cut to the next.
+pub struct Blocks {
+    bucket: Bucket,
+    plans: Vec<Plan>,
+}
+
+impl Blocks {
+    /// Gives `apply` those of some shards, each shard's in order.
     pub fn read(
-        &mut self,
-        entry: Entry,
+        &self,
+        shards: Range<usize>,
         mut apply: impl FnMut(ShardId, &[u8]) -> std::result::Result<(), String>,
     ) -> Result<()> {
-        let bucket = self.index.bucket();
-        let plans = entry.cut().and_then(|cut| paths(self.base.cut(), cut));
-        let plans = plans.ok_or_else(|| self.index.damaged(entry.number, Flaw::Inconsistent))?;
+        let (bucket, plans) = (&self.bucket, &self.plans[shards.clone()]);
         let mut fetched = fetch(bucket, plans.iter().flat_map(Plan::extents));
-        for (shard, plan) in ShardId::all(plans.len()).zip(&plans) {
+        shards.zip(plans).try_for_each(|(shard, plan)| {
             plan.follow(bucket, &mut fetched, |_, block, extent| {
-                apply(shard, &block.bytes).map_err(|why| rejected(bucket, extent, why))
-            })?;
-        }
-        (self.next, self.base) = (entry.number + 1, entry);
-        Ok(())
+                apply(ShardId(shard as u16), &block.bytes)
+                    .map_err(|why| rejected(bucket, extent, why))
+            })
+        })
     }
 }
 

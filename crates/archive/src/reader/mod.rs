@@ -11,7 +11,7 @@ mod search;
 
 use tidemark_dpr::{ClusterId, ShardId, WallTime};
 
-pub use self::follower::{Arrival, Follower};
+pub use self::follower::{Arrival, Blocks, Follower};
 use self::plan::{Listing, Plan};
 use crate::error::Result;
 use crate::{ArchiveError, Entry, Index};

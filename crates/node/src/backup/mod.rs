@@ -16,6 +16,7 @@
 
 mod chains;
 mod code;
+mod dividing;
 mod files;
 mod net;
 mod remote;

@@ -13,15 +13,15 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tidemark_archive::{
-    ArchiveError, Arrival, Body, Bucket, CutLabel, Entry, Follower, Index, Moment, Url,
+    ArchiveError, Arrival, Body, Bucket, CutLabel, Follower, Index, Moment, Url,
 };
-use tidemark_command::{Database, Reply, shard_of, slot_of};
+use tidemark_command::{Reply, shard_of, slot_of};
 use tidemark_dpr::{ClusterId, ShardId};
-use tidemark_store::{Changes, Store, divide_effects};
-use tidemark_worker::payload::apply;
+use tidemark_store::{Changes, Store};
 
 use super::code::execute;
-use super::restore::{Loaded, close_and_empty, keep_only_chains};
+use super::dividing::send_cut;
+use super::restore::{Loaded, close_and_empty};
 use super::target::{Stop, Target};
 use super::{BackupError, Source, restore};
 use crate::Cluster;
@@ -144,8 +144,9 @@ impl Following<'_> {
             let polled = self.follower.poll();
             let was_away = std::mem::replace(&mut is_store_away, polled.is_err());
             match polled {
-                Ok(Some(Arrival::Cut(entry))) => {
-                    if !self.apply_cut(entry)? {
+                Ok(Some(Arrival::Cut(blocks))) => {
+                    if !send_cut(&blocks, &mut self.loaded, self.target, |it| self.notes.renew(it))?
+                    {
                         return Ok(None);
                     }
                 }
@@ -166,43 +167,6 @@ impl Following<'_> {
                 Err(error) => return Err(BackupError::partial(error)),
             }
         }
-    }
-
-    /// False if an old shard has flushed database 0. Its slots may share a shard here with others,
-    /// whose keys must stay.
-    fn apply_cut(&mut self, entry: Entry) -> Result<bool, BackupError> {
-        let Following { target, notes, loaded, follower } = self;
-        let (old_shards, shards) = (loaded.chains.len(), target.shards());
-        // One for each shard, and the last for code.
-        let (mut parts, mut is_flushed) = (vec![Vec::new(); shards + 1], false);
-        let mut stop = None;
-        let read = follower.read(entry, |old, block| {
-            let part_of = |database: Database, key: Option<&[u8]>| match (database.slot(), key) {
-                _ if database == Database::SCRIPTS => Some(shards),
-                _ if database.is_internal() => None,
-                (Some(slot), _) if shard_of(slot, old_shards) != old => None,
-                (Some(slot), _) => Some(shard_of(slot, shards).index()),
-                (None, Some(key)) => Some(shard_of(slot_of(key), shards).index()),
-                (None, None) => {
-                    is_flushed = true;
-                    None
-                }
-            };
-            apply(block, &mut loaded.chains[old.index()], |it| {
-                divide_effects(it, &mut parts, part_of)
-            })?;
-            let code = std::mem::take(&mut parts[shards]);
-            loaded.code[old.index()].apply(&code).map_err(|error| error.to_string())?;
-            while loaded.code[old.index()].take_garbage().is_some() {}
-            let mut filled = ShardId::all(shards).zip(&mut parts).filter(|(_, it)| !it.is_empty());
-            let sent = filled.try_for_each(|(shard, effects)| target.write_effects(shard, effects));
-            sent.and_then(|()| notes.renew(target)).map_err(|it| stop.insert(it).to_string())
-        });
-        stop.map_or(Ok(()), Err).map_err(BackupError::partial)?;
-        read.map_err(BackupError::partial)?;
-        loaded.chains.iter_mut().for_each(keep_only_chains);
-        target.flush().and_then(|()| target.commit()).map_err(BackupError::partial)?;
-        Ok(!is_flushed)
     }
 
     fn open(&mut self) -> Result<(), BackupError> {

@@ -20,7 +20,7 @@ use crate::Cluster;
 use crate::admin::{Admin, AdminError};
 
 /// A shard is sent its effects once they come to this much. The last may be of any size.
-const BATCH_BYTES: usize = 128 << 10;
+pub(super) const BATCH_BYTES: usize = 128 << 10;
 /// The most that one request carries.
 const PIECE_BYTES: usize = 1 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
