@@ -13,12 +13,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{
+    ClientConfigKey, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
 use tidemark_dpr::WallTime;
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::{Builder, Runtime};
@@ -28,6 +30,9 @@ use crate::{ArchiveError, Object, Url};
 
 /// A request that fails is sent again for this long.
 const RETRY_FOR: Duration = Duration::from_secs(10);
+/// Many reads share the link, so one may be slow for as long as it is not silent.
+const TIMEOUTS: [(ClientConfigKey, &str); 2] =
+    [(ClientConfigKey::ReadTimeout, "30s"), (ClientConfigKey::Timeout, "15m")];
 /// Bounds on what [`Bucket::get_many`] has asked for and not yet given.
 const READ_AHEAD_REQUESTS: usize = 32;
 const READ_AHEAD_BYTES: u64 = 64 << 20;
@@ -230,6 +235,9 @@ fn open_s3(bucket: &str, prefix: &str) -> object_store::Result<Arc<dyn ObjectSto
     let retry = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
     // Plain HTTP is used only for an endpoint that says `http://`.
     let builder = AmazonS3Builder::from_env().with_allow_http(true).with_retry(retry);
+    let builder = TIMEOUTS.iter().fold(builder, |builder, &(key, timeout)| {
+        builder.with_config(AmazonS3ConfigKey::Client(key), timeout)
+    });
     let store = builder.with_bucket_name(bucket).build()?;
     Ok(Arc::new(PrefixStore::new(store, Path::parse(prefix)?)))
 }

@@ -134,7 +134,7 @@ fn main() -> ExitCode {
     let is_server =
         |command: std::ffi::OsString| ["serve", "up", "node"].iter().any(|it| command == *it);
     heap::keep_warm(std::env::args_os().nth(1).is_some_and(is_server));
-    let matches = paths::refuse_urls(Cli::command()).get_matches();
+    let matches = paths::check_places(Cli::command()).get_matches();
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     process::raise_file_limit();
     let logs = process::start_logging();

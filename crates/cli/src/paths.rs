@@ -1,16 +1,34 @@
-//! The check that every argument which takes a path gets, in every subcommand.
+//! The check that every argument which takes a path or a URL gets, in every subcommand.
 
 use std::any::TypeId;
+use std::ffi::OsStr;
 use std::path::PathBuf;
 
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use clap::{Arg, Command};
+use clap::error::ErrorKind;
+use clap::{Arg, Command, Error};
+use tidemark_archive::Url;
 use tidemark_node::require_local_path;
 
-pub fn refuse_urls(command: Command) -> Command {
+pub fn check_places(command: Command) -> Command {
     let local_path = PathBufValueParser::new().try_map(|it| require_local_path(&it).map(|()| it));
-    let takes_path = |arg: &Arg| arg.get_value_parser().type_id() == TypeId::of::<PathBuf>();
-    command
-        .mut_args(|arg| if takes_path(&arg) { arg.value_parser(local_path.clone()) } else { arg })
-        .mut_subcommands(refuse_urls)
+    let check = |arg: Arg| match arg.get_value_parser().type_id() {
+        id if id == TypeId::of::<PathBuf>() => arg.value_parser(local_path.clone()),
+        id if id == TypeId::of::<Url>() => arg.value_parser(UrlParser),
+        _ => arg,
+    };
+    command.mut_args(check).mut_subcommands(check_places)
+}
+
+/// Unlike the usual one it does not quote what it refuses, which may hold credentials.
+#[derive(Clone)]
+struct UrlParser;
+
+impl TypedValueParser for UrlParser {
+    type Value = Url;
+
+    fn parse_ref(&self, _: &Command, _: Option<&Arg>, value: &OsStr) -> Result<Url, Error> {
+        let parsed = value.to_str().ok_or("it is not UTF-8").and_then(str::parse);
+        parsed.map_err(|why| Error::raw(ErrorKind::InvalidValue, format!("invalid URL: {why}\n")))
+    }
 }

@@ -22,6 +22,8 @@ pub fn start_logging() -> WorkerGuard {
     // `TIDEMARK_LOG=debug` says more. No reason for the default is recorded. Set it while you trace
     // a problem. No journal entry covers it, and no gain was measured.
     let filter = EnvFilter::try_from_env("TIDEMARK_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    // It tells of every retry, and may quote what S3 has said of a request's credentials.
+    let filter = filter.add_directive("object_store=off".parse().expect("it is valid"));
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     // JSON lines can be read by a program. They are off because the text is for people. Turn them
     // on for a log collector. No journal entry covers it, and no gain was measured.

@@ -618,6 +618,8 @@ fn a_backup_goes_to_s3_and_comes_back_and_a_refusal_shows_no_credentials() {
     assert!(audit(&target) >= 1);
     assert!(target.connect().call::<String>("GET large").unwrap() == large);
 
+    let refusal = spawn(&target, "restore", "s3://id:a-secret@game".as_ref()).refusal();
+    assert!(refusal.contains("AWS_ACCESS_KEY_ID") && !refusal.contains("a-secret"), "{refusal}");
     target.variables.push(("AWS_SECRET_ACCESS_KEY", "a-wrong-secret".into()));
     target.variables.push(("TIDEMARK_LOG", "trace".into()));
     let refusal = spawn(&target, "restore", &url).refusal();
