@@ -80,18 +80,6 @@ func (c *Client) sendTokenless(ctx context.Context, command words, l lane, patie
 		return nil, err
 	}
 	mayHaveRun := false
-	if command.isChainOnce() {
-		if home := c.routes.workerFor(words{"GET", command[2]}); home != nil {
-			switch got := home.send(ctx, l|tokenless, request{command: command}); {
-			case got.fate == answered:
-				return outcomeOf(command, got.reply)
-			case isOutcome(command, got, true):
-				return nil, &CommandError{got.code(), got.err.Error()}
-			default:
-				mayHaveRun = got.leavesDoubt()
-			}
-		}
-	}
 	tries := c.attempts(ctx, patience)
 	for tries.next() {
 		switch got := tries.send(l|tokenless, request{command: command, blocks: blockingTime(command)}); {
