@@ -35,9 +35,9 @@ type Options struct {
 	Timeout time.Duration
 	// TLS is used for every connection if it is set. Otherwise a rediss:// URL trusts the system's authorities.
 	TLS *tls.Config
-	// GatewaysOnly keeps sessions from going straight to the workers. Fewer connections then carry
-	// more each, which saves this process time. It is off because it costs a hop and the gateways'
-	// cores. Set it in a process that is short of processor time (journal/950-go-library.md).
+	// GatewaysOnly keeps sessions from going straight to the workers. It saves a few connections to
+	// each. It is off because it costs a hop, and over a third of the rate (journal/950-go-library.md).
+	// Set it if the workers' ports are closed to this process, or have no room for its connections.
 	GatewaysOnly bool
 	// Dial makes connections. The default is a [net.Dialer]'s.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
