@@ -355,6 +355,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 891 | [The request path's changes, read by someone else](891-the-request-path-read-by-someone-else.md) |
 | 900 | [A thousand machines](900-a-thousand-machines.md) |
 | 950 | [A library for Go](950-go-library.md) |
+| 940 | [`CHAIN ONCE`](940-chain-once.md) |
 | 960 | [Restarting every node in turn](960-restarting-every-node.md) |
 | 961 | [The page, for someone on call](961-the-page-on-call.md) |
 | 962 | [`CLIENT KILL`, `MONITOR` and `LATENCY`](962-kill-monitor-and-latency.md) |
