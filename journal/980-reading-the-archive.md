@@ -71,6 +71,10 @@ One thread took 1.9 s of processor time for that run's 8 million operations and 
 Its first runs found 5,528 "chains in part", which were the checker's mistake: a repeated `CHAIN ONCE` pushes its original's id.
 Nine runs since, with about 120 faults, restored 53 moments and promoted three standbys, with no violation. None met a gap.
 
+Ten switchovers ran under counters and chains, eight of them after a first attempt had been killed at a random moment. None lost an answered write or a coin. With the follower killed too, the service was closed for 5.3 s, most of it `promote`'s wait to be sure of that.
+
+Reading by the writer's author found that `changes --from T --follow` printed cuts from before a time that was yet to come. It now waits for the index to reach that time.
+
 ## Tests changed
 
 The case of A196 gave `s3://` and `file://` as URLs that must be refused. They now work, so it gives `gs://` and `ftp://`.
@@ -79,5 +83,5 @@ The case of A196 gave `s3://` and `file://` as URLs that must be refused. They n
 
 1. A follower that is run again loads the newest cut whole, and so does `promote` without one. They could go on from the last cut that the standby committed, if chains' receipts were read back from the archive.
 2. A follower ends if its standby rolls back, or if the store fails partway through a cut.
-3. A restore is one process, and holds in memory each run that its entries list: about 80 bytes for each shard and second since the oldest snapshot. By that count an hour of 8,000 busy shards is 2.3 GB. No archive of that size was read.
+3. A restore is one process, and holds in memory each run that its entries list since the oldest snapshot. A made-up index of 8,000 busy shards had entries of 597 KB, and planning from 600 of them took 2.2 s and 726 MB. One idle shard can make that six hours of entries. The largest real archive that was read had 1,024 shards.
 4. A backup to S3 needs room in `TMPDIR`, and one that is killed leaves its files there.

@@ -63,7 +63,7 @@ impl Group<'_> {
     fn divide(self, blocks: &Blocks) -> Result<bool, ArchiveError> {
         let Group { first, chains, code, old_shards, shards, sender } = self;
         // One for each new shard, and the last for code.
-        let (mut parts, mut is_whole) = (vec![Vec::new(); shards + 1], true);
+        let (mut parts, mut unsent_bytes, mut is_whole) = (vec![Vec::new(); shards + 1], 0, true);
         let send = |parts: &mut [Vec<u8>], least_bytes| {
             for (shard, part) in
                 ShardId::all(shards).zip(parts).filter(|(_, it)| it.len() >= least_bytes)
@@ -88,7 +88,12 @@ impl Group<'_> {
             apply(block, chains, |effects| divide_effects(effects, &mut parts, part_of))?;
             code.apply(&std::mem::take(&mut parts[shards])).map_err(|error| error.to_string())?;
             while code.take_garbage().is_some() {}
-            send(&mut parts, BATCH_BYTES);
+            // Not after each block, since both shards and blocks may be thousands.
+            unsent_bytes += block.len();
+            if unsent_bytes >= BATCH_BYTES {
+                send(&mut parts, BATCH_BYTES);
+                unsent_bytes = 0;
+            }
             Ok(())
         })?;
         send(&mut parts, 1);
