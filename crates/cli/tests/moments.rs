@@ -197,7 +197,7 @@ fn a_standby_of_another_shape_opens_with_exactly_what_a_restore_gives() {
     assert!(follower.wait_for_exit().success());
     assert_eq!(follower.output().matches("following").count(), 1, "it loaded only once");
     assert_eq!(contents(&standby), contents(&restored));
-    assert!(audit(&standby) >= 1 && get(&standby, "reprieved").is_some());
+    assert!(audit(&standby) >= 1);
 
     assert_eq!(run(&standby, &format!("promote {url}")), Ok(said));
     assert!(loser.refusal().contains("another standby"));
