@@ -29,6 +29,7 @@ const MIN_REVIEW_GAP: Duration = Duration::from_millis(1);
 /// About twice what it costs to send one worker one message. Whatever all must hear is gathered
 /// for this long a worker, so that broadcasts leave time for reports and leases at any size.
 const GATHER_PER_WORKER: Duration = Duration::from_micros(20);
+const GATHERINGS_PER_PLACEMENT: u32 = 5;
 const MAX_GATHER: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -93,6 +94,8 @@ pub(super) struct Context {
     pub since: Time,
     pub timers: Timers<Timer>,
     pub reviewed_at: Time,
+    /// When a review next has to go over placement and the witnesses.
+    place_at: Time,
     /// The view with every decision so far, announced or not.
     pub view: View,
     /// The view with only the decisions that the store and the witnesses hold.
@@ -149,6 +152,7 @@ impl Context {
             since: now,
             timers: Timers::default(),
             reviewed_at: Time::default(),
+            place_at: Time::default(),
             announced: view.clone(),
             changes: Vec::new(),
             next_revision: Revision(view.revision.0 + 1),
@@ -221,6 +225,17 @@ impl Context {
     pub fn review_soon(&mut self) {
         let gap = MIN_REVIEW_GAP.max(self.gathering_time());
         self.timers.set_by(Timer::Review, self.reviewed_at + gap);
+        self.place_at = Time::default();
+    }
+
+    /// Whether this review is to go over placement and the witnesses. That takes most of its time, and every commit waits
+    /// meanwhile. So a large cluster does it less often, unless there is news.
+    pub fn poll_placement(&mut self, now: Time) -> bool {
+        let is_due = now >= self.place_at;
+        if is_due {
+            self.place_at = now + self.gathering_time() * GATHERINGS_PER_PLACEMENT;
+        }
+        is_due
     }
 
     pub fn gathering_time(&self) -> Duration {

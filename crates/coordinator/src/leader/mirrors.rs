@@ -137,7 +137,8 @@ impl Mirrors {
         }
         for ((owner, mirror), order) in orders {
             self.asked.insert(owner, (now + ASK_EVERY, order.insists));
-            let presence = worker_of(cx, mirror).and_then(|it| cx.roster.admitted(layout, it));
+            let presence =
+                cx.roster.worker_of(mirror).and_then(|it| cx.roster.admitted(layout, it));
             links.broadcast(presence.and_then(|it| it.link), &CoordinatorToNode::StopMirror(order));
         }
     }
@@ -150,7 +151,7 @@ pub(super) fn expects_offer(cx: &Context, now: Time, shard: ShardId) -> bool {
             && !(is_silent(cx, now, mirror) && cx.roster.is_fading(now, mirror))
     };
     cx.finder.has_offer(shard)
-        || cx.view.stream(shard).and_then(|it| worker_of(cx, it.mirror)).is_some_and(is_live)
+        || cx.view.stream(shard).and_then(|it| cx.roster.worker_of(it.mirror)).is_some_and(is_live)
 }
 
 /// When every disk is slow, no owner is to be suspected for that.
@@ -164,10 +165,6 @@ fn is_silent(cx: &Context, now: Time, worker: WorkerId) -> bool {
     let (settings, is_fading) = (&cx.view.settings, cx.roster.is_fading(now, worker));
     let unit = if is_fading { settings.lease } else { settings.grace() };
     cx.roster.silent_for(now, worker) > unit / SILENT_SHARE_OF_LEASE
-}
-
-fn worker_of(cx: &Context, process: Incarnation) -> Option<WorkerId> {
-    cx.view.layout.members().find(|(_, it)| it.incarnation == process).map(|(worker, _)| worker)
 }
 
 /// An offer needs as many disks as a report, unless it adds nothing to the committed log. A process that

@@ -566,7 +566,8 @@ impl Leader {
         if !stops.is_resigning() {
             cx.disks.stamp(now, marks, &cx.roster, links);
         }
-        if !rollbacks.is_under_way() {
+        let is_placement_due = cx.poll_placement(now);
+        if is_placement_due && !rollbacks.is_under_way() {
             placer.admit(cx, now);
             placer.review(cx, now, stops.allow_service(cx, marks, now), links);
         }
@@ -574,8 +575,10 @@ impl Leader {
         self.notes.census.review(cx, now, links);
         publisher.review(cx, now, stops.is_resigning());
         publisher.overtake_late_swap(cx, now);
-        let is_final_stop = stops.is_final(cx, &publisher.marks, now);
-        publisher.marks.review(cx, both_clocks, is_final_stop);
+        if is_placement_due {
+            let is_final_stop = stops.is_final(cx, &publisher.marks, now);
+            publisher.marks.review(cx, both_clocks, is_final_stop);
+        }
         stops.review(cx, &publisher.marks, now, links);
         self.relays.review(cx, &publisher.marks, now, links);
         self.surveys.review(cx, &publisher.marks, now, (signs, &self.cut_offs), links);

@@ -98,6 +98,8 @@ struct Lease {
 
 pub(super) struct Roster {
     pub workers: BTreeMap<WorkerId, Presence>,
+    /// Which worker each of their newest processes is.
+    processes: BTreeMap<Incarnation, WorkerId>,
     /// The supervisor that was last found running a node at the same time as another.
     pub turned_away: BTreeMap<NodeId, Incarnation>,
     /// When each supervisor that replaces workers without loss was last heard, as of the last look.
@@ -133,6 +135,7 @@ impl Roster {
         let leases = members.chain(unknown).map(|holder| (holder, inherited)).collect();
         Roster {
             workers: BTreeMap::new(),
+            processes: BTreeMap::new(),
             turned_away: BTreeMap::new(),
             supervisors: BTreeMap::new(),
             leases,
@@ -189,6 +192,8 @@ impl Roster {
             self.leases.remove(&Some(dead));
         }
         let presence = self.workers.entry(join.worker).or_default();
+        presence.join.iter().for_each(|old| _ = self.processes.remove(&old.member.incarnation));
+        self.processes.insert(join.member.incarnation, join.worker);
         // A process that is stopping may join again, as when its relay has stopped first.
         let is_same = presence.join.as_ref().is_some_and(|it| it.member == join.member);
         presence.is_stopping &= is_same;
@@ -407,6 +412,11 @@ impl Roster {
     pub fn admitted(&self, layout: &Layout, worker: WorkerId) -> Option<&Presence> {
         let presence = self.workers.get(&worker)?;
         (layout.member(worker) == Some(presence.join.as_ref()?.member)).then_some(presence)
+    }
+
+    /// The worker that this process has joined as, unless another has since.
+    pub fn worker_of(&self, process: Incarnation) -> Option<WorkerId> {
+        self.processes.get(&process).copied()
     }
 
     /// Whether it is connected, talking, and willing to take shards.
