@@ -32,25 +32,15 @@ use super::record::Record;
 use super::store::log_store_written_again;
 use super::witnesses::ENOUGH_WITNESSES;
 use super::{Contents, CoordinatorConfig, CoordinatorStore, StoreReply, StoreRequest};
+use crate::timing::{FAILURE_LASTS, LAST_WRITE_TIMEOUT, NOTABLE_ABSENCE, SIGN_LASTS};
 
-/// It outlasts an election of etcd's. A claim with the store in memory is also given this long.
-pub const FALL_BACK_AFTER: Duration = Duration::from_secs(10);
-/// Standbys take turns to fail at a claim, and each may take seconds over it.
-const FAILURE_LASTS: Duration = Duration::from_secs(30);
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
-/// How long it counts that the store has moved, or that an
-/// operator accepts the risk. So that order ends with the command that repeats it.
-const SIGN_LASTS: Duration = Duration::from_secs(1);
 /// A stopping worker repeats its last reports each second.
 const STOP_LASTS: Duration = Duration::from_secs(3);
 /// Stopping workers are kept for this many timeouts at most, which allows for a claim that expires.
 const TIMEOUTS_FOR_A_STOP: u32 = 3;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBE_WHILE_AWAITED_EVERY: Duration = Duration::from_millis(100);
-/// A supervisor kills a coordinator that takes four seconds to stop.
-const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A store that is only late is no problem for an operator until it has been left for this long.
-const NOTABLE_ABSENCE: Duration = Duration::from_secs(1);
 /// How often a standby reads all of the store, so that one in memory would name the present witnesses.
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
 

@@ -55,7 +55,6 @@ use tidemark_proto::{
 use self::abdications::Abdications;
 use self::colleagues::Colleagues;
 pub use self::config::{CoordinatorConfig, ETCD_BYTES_PER_SWAP, FOLLOW_ABOVE_BYTES};
-pub use self::fallback::FALL_BACK_AFTER;
 use self::fallback::Fallback;
 pub use self::leader::ALREADY_RUNNING;
 use self::leader::{Admission, Leader, SignsOfLife};
@@ -71,6 +70,7 @@ pub use self::site::Site;
 use self::standby::{Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
 use self::store_timing::StoreTiming;
+pub use self::timing::FALL_BACK_AFTER;
 pub use self::witnesses::MAX_WITNESSES;
 use self::write_failure::WriteFailure;
 
@@ -390,7 +390,7 @@ impl Coordinator {
                 self.step_down(now, "a witness has made a promise to another coordinator");
                 if let Role::Standby(standby) = &mut self.role {
                     standby.note_promise(verdict.promised);
-                    standby.await_successor(now, &self.config);
+                    standby.watch.await_successor(now, &self.config);
                 }
             }
             Role::Leader(_) if self.held_back.contains_key(&link) => {}
@@ -431,7 +431,7 @@ impl Coordinator {
             if let Role::Standby(standby) = &mut self.role {
                 standby.note(&join);
                 standby.note_promise(join.mark.map(|it| it.term).unwrap_or_default());
-                standby.await_successor(now, &self.config);
+                standby.watch.await_successor(now, &self.config);
             }
         } else if let Some(question) = leader.question_for(&join).filter(|_| !has_answered) {
             self.questioned.insert(link);

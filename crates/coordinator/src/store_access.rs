@@ -112,7 +112,7 @@ impl Coordinator {
                 );
             }
             (Role::Standby(standby), reply) => {
-                standby.store_delay =
+                standby.watch.store_delay =
                     self.store_timing.delay(now.time).filter(|_| !self.fallback.is_active());
                 let outcome = standby.handle_store(now, &self.config, self.setbacks, reply);
                 self.refusal = self.refusal.take().or(outcome.err());

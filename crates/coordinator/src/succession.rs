@@ -9,13 +9,8 @@ use tidemark_proto::{CoordinatorToCoordinator, CoordinatorToNode, Link, Probe, S
 
 use crate::abdications::Cause;
 use crate::leader::nodes_heard;
-use crate::timing::Timing;
+use crate::timing::{AWAIT_SUCCESSOR, RESIGNED_LINGER, Timing};
 use crate::{Coordinator, CoordinatorConfig, Role};
-
-/// How long a leader that has resigned stays, for its last messages to leave.
-const RESIGNED_LINGER: Duration = Duration::from_millis(50);
-/// Long enough for a successor to fail at its claim, and for the former leader to make one.
-const AWAIT_SUCCESSOR: Duration = Duration::from_secs(4);
 
 impl Coordinator {
     /// A standby that has offered to follow may die before it leads, and the workers may stop next. So a
@@ -127,13 +122,13 @@ impl Coordinator {
             self.fallback.follow_waiver(is_store_waived);
         }
         if !planted("only the store shows a leader") {
-            let (rank, timing) = (standby.rank(now, &self.config), Timing::of(lease));
+            let (rank, timing) = (standby.watch.rank(now, &self.config), Timing::of(lease));
             let for_setbacks = timing.setback * ((1 << self.setbacks.at(now)) - 1);
             let timeout = timing.silence(rank, self.newest_links.len()) + for_setbacks;
             standby.handle_heartbeat(now, timing, timeout);
         }
         if is_working {
-            standby.defer_to_leader(now);
+            standby.watch.defer_to_leader(now);
             self.fallback.note_leader(now);
             self.awaits_successor_until = None;
         }
@@ -176,8 +171,8 @@ impl Coordinator {
         let (mut in_touch, grace) = (self.nodes_in_touch(now), self.config.settings.grace());
         in_touch.retain(|node| self.lost_probes.get(node).is_none_or(|&at| now - at > grace * 2));
         let Role::Standby(standby) = &mut self.role else { return };
-        let has_leader =
-            standby.sees_leader(now) || (self.fallback.is_open() && standby.hears_leader(now));
+        let has_leader = standby.watch.sees_leader(now)
+            || (self.fallback.is_open() && standby.hears_leader(now));
         let may_lead = self.refusal.is_none() && !self.is_stopping;
         if !may_lead || standby.cluster() != Some(survey.cluster) || !has_leader {
             return;
@@ -185,7 +180,7 @@ impl Coordinator {
         let heard = survey.nodes.iter().filter(|node| in_touch.contains(node)).count();
         let has_store = survey.lacks_store && self.fallback.has_answered_lately(now);
         if heard + usize::from(has_store) > survey.heard {
-            standby.note_hearing_more(now);
+            standby.watch.note_hearing_more(now);
             self.links.send(link, &CoordinatorToNode::HearsMore(self.config.node));
         }
     }

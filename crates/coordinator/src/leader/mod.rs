@@ -85,11 +85,9 @@ use self::survey::Surveys;
 use crate::fallback::Fallback;
 use crate::members::nodes_at_work;
 use crate::record::Record;
-use crate::timing::QUIET_STORE;
+use crate::timing::{ABDICATE_AFTER, QUIET_STORE};
 use crate::witnesses::Witnesses;
 use crate::{CoordinatorConfig, Leadership, Swap};
-
-const ABDICATE_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Leader {
     cx: Context,

@@ -18,17 +18,13 @@ use super::failures::CutOffs;
 use super::marks::Marks;
 use super::roster::{SignsOfLife, nodes_heard};
 use super::stops::can_commit;
+use crate::timing::{GIVE_WAY_AFTER, GIVE_WAY_WITHOUT_COMMITS_AFTER};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// A standby that hears none of this many nodes is unlikely to do better.
 const MAX_NODES_ASKED_THROUGH: usize = 16;
 /// A standby that has not answered for this long no longer hears more.
 const ANSWER_LASTS: Duration = Duration::from_millis(700);
-/// Nodes that come back reach one coordinator a little before another, and short cuts end by themselves.
-/// It is also longer than the leader waits before it rebuilds lost copies, which may be cure enough.
-const GIVE_WAY_AFTER: Duration = Duration::from_secs(8);
-/// The same, while commits wait for the store. A standby's word for its own store lasts a second.
-const GIVE_WAY_WITHOUT_COMMITS_AFTER: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct Surveys {

@@ -78,7 +78,9 @@ impl Standby {
             Some(Objection::Behind(excuse)) => Some(excuse),
             None => None,
         };
-        if let Some((first, last)) = self.parted.first().zip(self.parted.iter().nth(1)) {
+        if let Some((first, last)) =
+            self.findings.parted.first().zip(self.findings.parted.iter().nth(1))
+        {
             return Err(format!(
                 "nodes {first} and {last} have the record of another history than the coordinator's \
                  store, as when the cluster has been started from a snapshot and one disk is from \
@@ -109,13 +111,13 @@ impl Standby {
                 && !self.judge.has_shown_a_commit(node)
         };
         let later = self.evidence.marks.iter().find(is_later).map(|(&node, _)| node);
-        if let Some(node) = self.outliver.or(later) {
+        if let Some(node) = self.findings.outliver.or(later) {
             return Err(two_histories(node));
         }
         // Most of the witnesses accepted the rewind before there was any progress, if it is theirs.
         // That holds even if a clock was wrong.
         let witnesses = &record.marking.witnesses;
-        if 2 * witnesses.intersection(&self.unrewound).count() > witnesses.len() {
+        if 2 * witnesses.intersection(&self.findings.unrewound).count() > witnesses.len() {
             return Err(
                 "most witnesses have the record of another history than the coordinator's store, \
                  which has been rewound and used without them. To keep theirs, delete the store and \
@@ -125,11 +127,11 @@ impl Standby {
         }
         // One node that has parted has only an old disk, if two others are of this record's term.
         let backers = self.evidence.marks.values().filter(|it| it.term == record.marking.term);
-        if let Some(&node) = self.parted.first().filter(|_| backers.count() < 2) {
-            self.doubted = Some(record);
+        if let Some(&node) = self.findings.parted.first().filter(|_| backers.count() < 2) {
+            self.findings.doubted = Some(record);
             return self.await_second_node(now, node).map(|()| Plan::Search);
         }
-        self.doubted = None;
+        self.findings.doubted = None;
         if record.view.settings.copies != config.settings.copies {
             self.other_copies = Some(record.view.settings.copies);
             return Ok(Plan::Wait);
@@ -162,8 +164,9 @@ impl Standby {
     fn note_disputes(&mut self, now: Time, found: Option<&Record>) {
         let disputes = found.map(|it| it.disputes.clone()).unwrap_or_default();
         if disputes.gives_up_more_than(&self.judge.stored) {
-            (self.records, self.reported, self.parted, self.doubted) = Default::default();
-            self.outliver = None;
+            (self.findings.records, self.reported, self.findings.parted, self.findings.doubted) =
+                Default::default();
+            self.findings.outliver = None;
             self.evidence.marks.clear();
             self.judge.await_records(now);
         }
@@ -180,7 +183,7 @@ impl Standby {
                  is that cluster's. To make a second cluster, restore a backup into a new one. If \
                  this replaces the original, delete the file `label` from each node's disk"
             )),
-            Some(address) if self.has_seen_leader => Err(format!(
+            Some(address) if self.watch.has_seen_leader => Err(format!(
                 "the store in etcd is in use by a cluster that has a worker at {address}, which is \
                  not where this config puts it. Stop that cluster, or give this one its own `name`"
             )),
@@ -201,7 +204,7 @@ impl Standby {
         let cluster = self.cluster.or(self.evidence.likeliest_cluster().filter(|_| may_choose))?;
         let is_newer =
             |it: &&Kept| found.is_none_or(|own| it.edition.refutes(&own.marking.edition()));
-        self.records.get(&cluster).filter(is_newer).map(contents_of)
+        self.findings.records.get(&cluster).filter(is_newer).map(contents_of)
     }
 
     /// A witness's `newer` record takes the place of the one `found` only if it is of the same history,
@@ -237,7 +240,7 @@ impl Standby {
         let is_rewound_alone = own.rewinds != theirs.rewinds && layout.nodes.len() == 1;
         // Nor need another be asked if only this machine has gone back to before the rewind.
         let is_only_old = newer.rewound.as_ref().is_some_and(|it| it.is_missing_from(found))
-            && self.unrewound.iter().all(|&node| node == config.node);
+            && self.findings.unrewound.iter().all(|&node| node == config.node);
         if is_rewound_alone || is_only_old || !eras.have_parted_from(frontier, &newer.view.eras) {
             return Ok(true);
         }

@@ -24,7 +24,7 @@ impl Standby {
             return;
         };
         let Draft { record, lacks, objection, .. } = draft;
-        if now < self.rivals.until.max(self.defers_until) {
+        if self.rivals.are_awaited(now) || self.watch.defers(now) {
             return self.excuse = IS_A_STANDBY.to_owned();
         }
         let excuses = witnesses.excuses(now, &record.marking);

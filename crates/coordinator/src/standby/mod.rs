@@ -1,6 +1,6 @@
 //! Waiting to lead: watching for a leader that has gone quiet, and claiming the store.
 //!
-//! A leader's silence is usually noticed by [`suspicion`]. A standby that has not heard one watches the store instead.
+//! A leader's silence is usually noticed by [`suspicion`]. A standby that has not heard one [`watch`]es the store instead.
 //!
 //! It claims with the newest record of the store and the witnesses, so a store that has gone back is
 //! written again. `choice` picks that record, and `claim` has the steps.
@@ -13,13 +13,16 @@ mod claim;
 mod disputes;
 mod evidence;
 mod excuses;
+mod findings;
 mod histories;
 mod notes;
+mod rivals;
 mod setbacks;
 mod suspicion;
 mod upgrade;
+mod watch;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -27,35 +30,28 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::problems::IS_A_STANDBY;
 use tidemark_proto::{
-    Answer, DiskState, Dispute, DisputeNote, Edition, Join, Kept, Link, Links, Point, Revision,
-    Term, Verdict, WorkerId,
+    Answer, DiskState, Dispute, DisputeNote, Edition, Join, Link, Links, Point, Revision, Term,
+    Verdict, WorkerId,
 };
 
 use self::choice::Plan;
 use self::claim::{Claim, Draft};
 use self::disputes::Judge;
 use self::evidence::Evidence;
-use self::histories::{has_missed_a_rewind, has_outlived, has_parted, is_of_this_copy};
-use self::setbacks::MAX_SETBACKS;
+use self::findings::Findings;
+use self::histories::is_of_this_copy;
+use self::rivals::Rivals;
 pub(super) use self::setbacks::Setbacks;
 use self::suspicion::Suspicion;
 use self::upgrade::Origins;
+use self::watch::Watch;
 use super::leader::Vigil;
 use super::record::Record;
 use super::sealing::Lenders;
 use super::store::log_store_written_again;
-use super::timing::{QUIET_STORE, QUIET_STORE_PER_RANK, Timing, WATCH_EVERY};
+use super::timing::{ABDICATION, Timing, WATCH_EVERY};
 use super::witnesses::Witnesses;
 use super::{CoordinatorConfig, StoreReply, StoreRequest, wrong_disk};
-
-/// For this long after it has heard more nodes than the leader, a standby takes over ahead of the rest.
-const PRECEDENCE_LASTS: Duration = Duration::from_secs(1);
-/// A claim that takes longer than this tells the other coordinators, and again as often.
-const CLAIM_NOTICE_EVERY: Duration = Duration::from_millis(200);
-/// But for no longer than this, since one that hears other witnesses might do better.
-const CLAIM_NOTICES_LAST: Duration = Duration::from_secs(60);
-/// How long a leader that gave way stays out of the running.
-const ABDICATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -71,35 +67,14 @@ enum Step {
     Accept,
 }
 
-/// The other coordinators' claims, as the witnesses' promises show them.
-#[derive(Default)]
-struct Rivals {
-    /// The highest term that a witness has promised.
-    promised: Term,
-    /// The highest that is no claim under way: it is on a record, or this coordinator's own, or has
-    /// been waited for.
-    settled: Term,
-    /// How many it has waited for. Each gets twice as long, so that one finishes on slow disks too.
-    count: u32,
-    until: Time,
-}
-
 pub(super) struct Standby {
     step: Step,
     ask_at: Time,
-    /// The last revision of a leader that said it was leaving.
-    resigned_at: Option<Revision>,
-    /// Until when it defers to a leader that the store does not show.
-    defers_until: Time,
-    precedes_until: Time,
+    pub watch: Watch,
     suspicion: Suspicion,
     began: Time,
     /// Until when an operator wants a cluster [founded](crate::founding).
     pub founds_until: Time,
-    /// The revision that the store last showed, and when it first did.
-    shown: Option<(Revision, Time)>,
-    /// Whether it has seen another coordinator write.
-    has_seen_leader: bool,
     /// From the record when it was last read, until it is passed on.
     leader_address: Option<SocketAddr>,
     /// Whether the record, when last read, showed the cluster at other addresses.
@@ -109,20 +84,8 @@ pub(super) struct Standby {
     /// Whether a request is out. A reply without one is to a request made as leader.
     has_asked: bool,
     claim: Option<Claim>,
-    /// When it last took a term, and when it is next to tell the others of that.
-    claimed_at: Time,
-    notice_at: Time,
     rivals: Rivals,
-    /// The newest record of each cluster that a witness has given.
-    records: BTreeMap<ClusterId, Kept>,
-    /// The nodes whose records are older than the draft, and yet of a history that it lacks.
-    parted: BTreeSet<NodeId>,
-    /// The record that the first of those put in doubt. A search has no draft to judge the next by.
-    doubted: Option<Record>,
-    /// The nodes whose records lack the draft's last rewind, though it has made progress since.
-    unrewound: BTreeSet<NodeId>,
-    /// A node whose record lacks the draft's last rewind, and has itself been changed since.
-    outliver: Option<NodeId>,
+    findings: Findings,
     origins: Origins,
     /// Whether it must not claim if every witness has restarted, since it [cannot read](super::fallback) the store.
     pub needs_sound_witness: bool,
@@ -130,8 +93,6 @@ pub(super) struct Standby {
     needs_most_sound: bool,
     /// Nor may it then claim a record that has fewer witnesses than this.
     pub fewest_witnesses: usize,
-    /// How long the store took over its last request, if that was slow.
-    pub store_delay: Option<Duration>,
     /// The cluster's copies, if the config does not set them and implies another number.
     pub other_copies: Option<usize>,
     /// Witnesses' marks, which become evidence when the store is next asked.
@@ -150,32 +111,21 @@ impl Standby {
         Standby {
             step: Step::Read,
             ask_at: now,
-            resigned_at: None,
-            defers_until: Time::default(),
-            precedes_until: Time::default(),
             suspicion: Suspicion::default(),
             began: now,
             founds_until: Time::default(),
-            shown: None,
-            has_seen_leader: false,
             leader_address: None,
             is_elsewhere: false,
             cluster,
             has_asked: false,
             claim: None,
-            claimed_at: now,
-            notice_at: now,
             rivals: Rivals::default(),
-            records: BTreeMap::new(),
-            parted: BTreeSet::new(),
-            doubted: None,
-            unrewound: BTreeSet::new(),
-            outliver: None,
+            findings: Findings::default(),
+            watch: Watch::default(),
             origins: Origins::default(),
             needs_sound_witness: false,
             needs_most_sound: false,
             fewest_witnesses: 0,
-            store_delay: None,
             other_copies: None,
             reported: BTreeMap::new(),
             evidence: Evidence::default(),
@@ -228,17 +178,13 @@ impl Standby {
     }
 
     pub fn handle_resigned(&mut self, now: Time, last: Revision) {
-        (self.resigned_at, self.ask_at, self.defers_until) = (Some(last), now, now);
+        self.ask_at = now;
+        self.watch.handle_resigned(now, last);
         self.handle_vacancy(now);
     }
 
     pub fn handle_vacancy(&mut self, now: Time) {
         self.suspicion.handle_vacancy(now);
-    }
-
-    /// `None` while it takes over ahead of the rest.
-    pub fn rank(&self, now: Time, config: &CoordinatorConfig) -> Option<usize> {
-        (now >= self.precedes_until).then_some(config.rank)
     }
 
     pub fn suspects(&self, now: Time) -> bool {
@@ -279,30 +225,14 @@ impl Standby {
     fn call_off_claim(&mut self, now: Time) {
         if matches!(self.step, Step::Check(_)) {
             (self.claim, self.step) = (None, Step::Watch);
-            self.shown.iter_mut().for_each(|(_, since)| *since = now);
+            self.watch.restart(now);
             self.excuse = IS_A_STANDBY.to_owned();
         }
     }
 
-    /// A leader says that its swaps succeed. That is news only if this store has stopped showing them.
-    pub fn defer_to_leader(&mut self, now: Time) {
-        if self.shown.is_none_or(|(_, since)| now - since > QUIET_STORE / 2) {
-            self.defers_until = now + 2 * QUIET_STORE;
-        }
-    }
-
-    /// Whether its store works, and shows another coordinator at work.
-    pub fn sees_leader(&self, now: Time) -> bool {
-        self.has_seen_leader && self.shown.is_some_and(|(_, since)| now - since < QUIET_STORE)
-    }
-
     /// Gives it once, and only if the store is in use. A copy of a cluster must not call the original.
     pub fn take_leader_address(&mut self) -> Option<SocketAddr> {
-        self.leader_address.take_if(|_| self.has_seen_leader && !self.is_elsewhere)
-    }
-
-    pub fn note_hearing_more(&mut self, now: Time) {
-        self.precedes_until = now + PRECEDENCE_LASTS;
+        self.leader_address.take_if(|_| self.watch.has_seen_leader && !self.is_elsewhere)
     }
 
     /// Must not be called while a request is out.
@@ -344,14 +274,7 @@ impl Standby {
     }
 
     pub fn note_promise(&mut self, term: Term) {
-        self.rivals.promised = self.rivals.promised.max(term);
-    }
-
-    /// It has just been deposed. If the store has split, it may never show by whom.
-    pub fn await_successor(&mut self, now: Time, config: &CoordinatorConfig) {
-        if config.is_store_shared {
-            self.defers_until = self.defers_until.max(now + QUIET_STORE);
-        }
+        self.rivals.note_promise(term);
     }
 
     /// Until the store is next read, it may claim only with a witness's record.
@@ -438,36 +361,20 @@ impl Standby {
             claim.lull.note(now, claim.witnesses.term(), &draft.record.marking, join, &verdict);
         }
         claim.witnesses.handle_verdict(now, (node, link), &verdict);
-        self.rivals.promised = self.rivals.promised.max(verdict.promised);
+        self.rivals.note_promise(verdict.promised);
         let mut is_news = self.origins.note(join, &verdict.answer);
         let Answer::Report { held, record, dispute, .. } = verdict.answer else { return };
         is_news |= self.judge.notes.handle_report(link, held, dispute.as_deref());
         if let Some(held) = held {
-            self.rivals.settled = self.rivals.settled.max(held.term);
+            self.rivals.note_record(held.term);
             self.reported.insert(node, held);
             let is_bare = held.term == Term::default();
             is_news |= is_founding || (is_bare && own.is_some_and(|own| held.refutes(&own)));
         }
         if let Some(record) = record {
             self.judge.notes.handle_record(&record);
-            let (edition, cluster) = (record.edition, record.edition.mark.cluster);
-            is_news |= is_founding || own.is_none_or(|own| edition.refutes(&own));
-            let judged = draft.map(|draft| &draft.record).or(self.doubted.as_ref());
-            if judged.is_some_and(|judged| has_parted(&record, judged)) {
-                is_news |= self.parted.insert(node);
-            }
-            if draft.is_some_and(|draft| has_missed_a_rewind(&record, &draft.record)) {
-                is_news |= self.unrewound.insert(node);
-            }
-            if draft
-                .and_then(|it| it.record.rewound.as_ref())
-                .is_some_and(|it| has_outlived(&record, it))
-            {
-                is_news |= self.outliver.replace(node).is_none();
-            }
-            if self.records.get(&cluster).is_none_or(|known| edition.refutes(&known.edition)) {
-                self.records.insert(cluster, *record);
-            }
+            is_news |= is_founding || own.is_none_or(|own| record.edition.refutes(&own));
+            is_news |= self.findings.note(node, *record, draft.map(|it| &it.record));
         }
         if is_news && matches!(self.step, Step::Check(_)) {
             (claim.is_stale, self.ask_at) = (true, now);
@@ -477,7 +384,7 @@ impl Standby {
     /// Takes a claim as far as the witnesses allow, and gives its swap when it is time.
     fn advance_claim(&mut self, now: Time, config: &CoordinatorConfig) -> Option<StoreRequest> {
         let (claim, rivals) = (self.claim.as_mut()?, &mut self.rivals);
-        let is_outranked = claim.has_term() && rivals.promised > claim.witnesses.term();
+        let is_outranked = claim.has_term() && rivals.outrank(claim.witnesses.term());
         let is_vouched_for = matches!(self.step, Step::Check(_)) && claim.is_vouched_for();
         let needs_most =
             self.needs_most_sound && !planted("one sound witness does for a late store");
@@ -493,51 +400,36 @@ impl Standby {
             return None;
         }
         let stored = claim.draft.as_ref().map_or(Term::default(), |it| it.record.marking.term);
-        if config.is_store_shared && (is_outranked || rivals.promised > rivals.settled.max(stored))
-        {
-            let timeout = QUIET_STORE + QUIET_STORE_PER_RANK * config.rank as u32;
-            rivals.until = now + timeout * (1 << rivals.count.min(MAX_SETBACKS));
-            (rivals.count, rivals.settled) = (rivals.count + 1, rivals.promised);
-        }
+        rivals.review(now, config, stored, is_outranked);
         if is_outranked {
             (self.claim, self.step, self.ask_at) = (None, Step::Read, now);
         } else if claim.has_term() {
             self.step = Step::Claim;
             return Some(StoreRequest::Swap(claim.seal()));
-        } else if now >= rivals.until && (now >= self.defers_until || self.suspicion.holds(now)) {
-            let number = rivals.promised.max(stored).number + 1;
-            let term = Term { number, id: config.term_id(now) };
-            (rivals.promised, rivals.settled) = (term, term);
-            claim.witnesses = Witnesses::new(term, config.settings.copies);
-            (self.claimed_at, self.notice_at) = (now, now + CLAIM_NOTICE_EVERY);
+        } else if !rivals.are_awaited(now) && (!self.watch.defers(now) || self.suspicion.holds(now))
+        {
+            claim.witnesses =
+                Witnesses::new(rivals.take_term(now, config, stored), config.settings.copies);
         }
         None
     }
 
-    /// Its claim, if it is time to tell the others of it. While the witnesses sync, the store shows
-    /// them nothing, and each would depose it with a claim that is just as slow.
+    /// Its claim, if it is time to tell the others of it.
     pub fn poll_notice(&mut self, now: Time) -> Option<(ClusterId, Term)> {
-        let is_due = now >= self.notice_at && now - self.claimed_at < CLAIM_NOTICES_LAST;
-        let claim = self.claim.as_ref().filter(|it| is_due && it.has_term())?;
-        self.notice_at = now + CLAIM_NOTICE_EVERY;
+        let claim =
+            self.claim.as_ref().filter(|it| it.has_term() && self.rivals.poll_notice(now))?;
         Some((claim.draft.as_ref()?.record.view.cluster, claim.witnesses.term()))
     }
 
-    /// It waits for that claim, and gives up its own if that is of a lower term.
     pub fn handle_notice(&mut self, now: Time, config: &CoordinatorConfig, term: Term) {
-        let rivals = &mut self.rivals;
-        if term >= rivals.promised {
-            (rivals.promised, rivals.settled) = (term, term);
-            let timeout = QUIET_STORE + QUIET_STORE_PER_RANK * config.rank as u32;
-            rivals.until = rivals.until.max(now + timeout);
-        }
+        self.rivals.handle_notice(now, config, term);
     }
 
     /// What it leads with, once the witnesses have accepted its claim.
     pub fn poll_lead(&mut self, now: Time) -> Option<(Record, Witnesses, Vigil)> {
         let is_written = matches!(self.step, Step::Accept);
         let is_done = |it: &mut Claim| {
-            is_written && self.rivals.promised <= it.witnesses.term() && it.is_accepted()
+            is_written && !self.rivals.outrank(it.witnesses.term()) && it.is_accepted()
         };
         let Claim { draft, witnesses, lull, .. } = self.claim.take_if(is_done)?;
         let record = draft?.record;
@@ -620,11 +512,11 @@ impl Standby {
                     );
                 }
                 claim.handle_swapped();
-                self.shown = Some((claim.found.revision, now));
+                self.watch.note_own_write(now, claim.found.revision);
                 (self.step, self.claim) = (Step::Accept, Some(claim));
             }
             (Step::Note(revision), StoreReply::Swapped) => {
-                self.shown = Some((revision, now));
+                self.watch.note_own_write(now, revision);
                 (self.step, self.ask_at) = (Step::Check(revision), now);
             }
             (Step::Accept, StoreReply::Revision(revision))
@@ -660,20 +552,11 @@ impl Standby {
                 self.explain_claim(now);
             }
             (_, StoreReply::Revision(revision)) => {
-                let for_rank = QUIET_STORE_PER_RANK * config.rank as u32;
-                let timeout = if self.resigned_at == Some(revision) {
-                    Duration::ZERO
-                } else if now < self.precedes_until {
-                    (QUIET_STORE + for_rank) / 2
-                } else {
-                    // The leader's writes take longer than this read, and so would a successor's.
-                    let for_store = self.store_delay.unwrap_or_default() * 2;
-                    QUIET_STORE * (1 << setbacks.at(now)) + for_rank + for_store
-                };
-                let due = self.note_revision(now, revision) + timeout;
+                self.note_revision(now, revision);
+                let due = self.watch.claim_at(now, config, setbacks);
                 self.step = if now < due { Step::Watch } else { Step::Check(revision) };
                 self.ask_at = self.ask_at.min(due);
-                if self.is_elsewhere && self.has_seen_leader {
+                if self.is_elsewhere && self.watch.has_seen_leader {
                     self.step = Step::Read;
                 }
             }
@@ -694,10 +577,11 @@ impl Standby {
 
     /// Returns when the store first showed this revision.
     fn note_revision(&mut self, now: Time, revision: Revision) -> Time {
-        if self.shown.take_if(|(shown, _)| *shown != revision).is_some() {
-            (self.has_seen_leader, self.origins) = (true, Origins::default());
+        let (since, has_moved) = self.watch.note_revision(now, revision);
+        if has_moved {
+            self.origins = Origins::default();
         }
-        self.shown.get_or_insert((revision, now)).1
+        since
     }
 
     /// Whether a node has told of something that the draft lacks, and that no record can make good.

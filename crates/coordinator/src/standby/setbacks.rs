@@ -1,11 +1,10 @@
 //! How a coordinator learns patience from takeovers that were not needed.
 
-use std::time::Duration;
-
 use tidemark_dpr::Time;
 
-/// How long a lost lead makes a coordinator more patient, and how many times that can double.
-const SETBACKS_LAST: Duration = Duration::from_secs(60);
+use crate::timing::SETBACKS_LAST;
+
+/// How many times a coordinator's timeouts can double.
 pub(super) const MAX_SETBACKS: u32 = 3;
 
 /// The times that this coordinator has lately lost the lead of a large cluster, though it lived.

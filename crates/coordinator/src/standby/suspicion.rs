@@ -8,10 +8,7 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 
-use crate::timing::{QUIET_STORE, Timing};
-
-/// A claim that has taken no term by then is left to go by the store.
-const LASTS: Duration = Duration::from_secs(3);
+use crate::timing::{QUIET_STORE, SUSPICION_LASTS, Timing};
 
 #[derive(Clone, Copy)]
 struct Heartbeat {
@@ -48,7 +45,7 @@ impl Suspicion {
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.last.take_if(|last| now - last.next_by > LASTS);
+        self.last.take_if(|last| now - last.next_by > SUSPICION_LASTS);
     }
 
     /// Takes a worker's word that it was granted a lease which it asked for so long `ago`. Gives `true` if that shows

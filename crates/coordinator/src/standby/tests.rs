@@ -1,8 +1,9 @@
 use tidemark_dpr::{Incarnation, ShardId, Version, WallTime};
-use tidemark_proto::{Ask, DiskOrigin, Mark, Member, Run, Settings, Show, Stamp, WorkerId};
+use tidemark_proto::{Ask, DiskOrigin, Kept, Mark, Member, Run, Settings, Show, Stamp, WorkerId};
 
 use super::*;
 use crate::Contents;
+use crate::timing::QUIET_STORE;
 use crate::witnesses::Lull;
 use crate::{CoordinatorStore, Rewind};
 
