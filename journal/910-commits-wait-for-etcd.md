@@ -13,10 +13,13 @@
 
 The leader still makes a late swap in memory, so leases and heartbeats go on and nobody claims. But it announces nothing that etcd lacks, until etcd is *waived*: it has been away for ten seconds, or is too slow by D179's rule.
 That is when 379a4245 did without it, and `status` has by then been saying so for seconds. A new leader announces the witnesses' record, so a standby passes etcd only if the leader's heartbeats said that it was waived.
-A leader that alone is cut off from etcd gives way after 1.5 s, and not 8. A stopping leader tries for 3 s to write etcd once more, counted from the stop.
+A leader whose reads of etcd fail gives way after 1.5 s, and not 8. A stopping leader tries for 3 s to write etcd once more, counted from the stop.
+
+**Two outages that a reader found** in the first version, on real processes. The leader also gave way while a write only hung, to a standby that could write no sooner, so writes of 2 s left nobody leading for 13 s.
+And each return of etcd began the ten seconds anew, so one that kept crashing stopped commits for 26 s of 28. Absences now add up. A leader whose packets to etcd alone vanish now stops commits for the full ten seconds.
 
 **What it costs.** While etcd elects a leader, for one to two seconds, nothing commits and no shard fails over. So a zone that has etcd's leader misses the failover targets at the defaults. `pass_late_etcd` gives 851's behaviour and its limit.
 
 **What is left** is the contract's older limit: the cluster ends while it openly does without etcd, and most witnesses then start from snapshots.
 
-**Tests changed.** Four stories of `takeovers.rs` guard passing a late store. They keep their demands, and now set that option. Four new ones guard the default, and one seed in 19 of the sweeps has the option.
+**Tests changed.** Four stories of `takeovers.rs` guard passing a late store. They keep their demands, and now set that option. Five new ones guard the default, and one seed in 19 of the sweeps has the option.

@@ -352,6 +352,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 884 | [The Python and TypeScript libraries beside stock ones](884-the-libraries-beside-stock-ones.md) |
 | 890 | [The failover changes, read by someone else](890-the-failover-read-by-someone-else.md) |
 | 910 | [Commits wait for a late etcd, and leases do not](910-commits-wait-for-etcd.md) |
+| 911 | [The time of a commit on many machines](911-the-time-of-a-commit.md) |
 | 891 | [The request path's changes, read by someone else](891-the-request-path-read-by-someone-else.md) |
 | 900 | [A thousand machines](900-a-thousand-machines.md) |
 | 950 | [A library for Go](950-go-library.md) |

@@ -5,7 +5,7 @@
 //!
 //! - A leader whose swap is [late](crate::timing), or fails, makes it in memory instead, and goes on granting leases.
 //! - But only the real store can show that every disk has gone back. So the leader *withholds* any change that it lacks,
-//!   until it is *waived*: it has been away for ten seconds, or is [too slow](crate::store_timing). No lease shortens that.
+//!   until it is *waived*: it has been away for ten seconds of late, or is [too slow](crate::store_timing). No lease shortens that.
 //! - A standby that suspects a leader which had waived the store takes it in memory too. It needs most witnesses to have
 //!   run since they accepted a record, and then no disk that has gone back can matter.
 //! - If most coordinators or nodes have [known no leader](crate::leaderless) for a while, one whose store fails takes
@@ -39,6 +39,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(250);
 const STOP_LASTS: Duration = Duration::from_secs(3);
 /// Stopping workers are kept for this many timeouts at most, which allows for a claim that expires.
 const TIMEOUTS_FOR_A_STOP: u32 = 3;
+/// While the store works, its absences are forgiven at this share of the time.
+const FORGIVEN_SHARE: u32 = 4;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBE_WHILE_AWAITED_EVERY: Duration = Duration::from_millis(100);
 /// How often a standby reads all of the store, so that one in memory would name the present witnesses.
@@ -61,6 +63,8 @@ pub(super) struct Fallback {
     waits_for_store: bool,
     /// Whether changes may be announced that the real store lacks. A standby has that from the leader.
     is_waived: bool,
+    /// For how long the leader has lately done without the real store, and when that was counted.
+    away: (Duration, Time),
     /// Whether the real store lacks one.
     is_behind: bool,
     /// When a stopping leader gives up its last write.
@@ -146,9 +150,19 @@ impl Fallback {
         self.is_behind && !self.is_waived()
     }
 
-    /// For a leader. A waiver lasts until it goes back to the real store.
+    /// For a leader. A waiver lasts until it goes back to the real store. Absences add up, since a store may keep
+    /// coming back for a moment, but each must have lasted long enough for `status` to show it.
     pub fn review_waiver(&mut self, now: Time, is_too_slow: bool) {
-        let is_due = |it| is_too_slow || self.is_long(it);
+        let is_new = !self.is_active() && planted("each absence of the store counts alone");
+        let (away, at) = if is_new { (Duration::ZERO, now) } else { self.away };
+        let passed = (now - at).min(NOTABLE_ABSENCE);
+        let away = if self.is_active() {
+            away + passed
+        } else {
+            away.saturating_sub(passed / FORGIVEN_SHARE)
+        };
+        self.away = (away.min(self.timeout.unwrap_or_default()), now);
+        let is_due = |late_for| is_too_slow || (self.is_long(away) && late_for >= NOTABLE_ABSENCE);
         self.is_waived =
             self.is_active() && (self.is_waived || self.late_for(now).is_none_or(is_due));
     }
@@ -182,13 +196,8 @@ impl Fallback {
         Some(format!("the coordinator's store is not working: {reason}"))
     }
 
-    fn do_reads_fail(&self) -> bool {
+    pub fn do_reads_fail(&self) -> bool {
         self.is_active() && matches!(self.failure, Some((_, _, false)))
-    }
-
-    /// Whether the fault may be in the path to the real store. One that only takes no writes would take no standby's.
-    pub fn may_be_out_of_reach(&self) -> bool {
-        self.do_reads_fail() || (self.withholds() && self.failure.is_none())
     }
 
     pub fn has_answered_lately(&self, now: Time) -> bool {

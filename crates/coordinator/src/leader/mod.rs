@@ -153,7 +153,7 @@ impl Leader {
         }
         self.notes.store_problem = problem;
         self.publisher.marks.fewest = fallback.fewest_witnesses();
-        self.surveys.lacks_store = fallback.may_be_out_of_reach();
+        self.surveys.lacks_store = fallback.do_reads_fail();
         if std::mem::replace(&mut self.cx.awaits_store, fallback.withholds())
             && !fallback.withholds()
         {

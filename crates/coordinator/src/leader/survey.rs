@@ -28,7 +28,7 @@ const ANSWER_LASTS: Duration = Duration::from_millis(700);
 
 #[derive(Default)]
 pub(super) struct Surveys {
-    /// Whether the leader may be cut off from its store.
+    /// Whether the leader goes on with a store that it cannot even read.
     pub lacks_store: bool,
     ask_at: Time,
     /// By standby, when the first and the last of a run of answers arrived.

@@ -219,6 +219,29 @@ fn a_store_that_stays_away_is_waived_and_the_next_leader_does_not_wait_for_it_ag
     });
 }
 
+#[test]
+fn a_store_that_keeps_coming_back_for_a_moment_is_waived_too() {
+    guards_against("each absence of the store counts alone", |seed| {
+        let world = &mut six_nodes(seed, DEFAULT_LEASE);
+        for outage in 0..3 {
+            super::stops::cut_off_the_store(world);
+            play(world, 3000);
+            let before = announcements();
+            add_players(world);
+            play(world, 3000);
+            match (outage, announcements() > before) {
+                (0, true) => return Err("it does not wait for the store".into()),
+                (2, false) => return Err("commits wait for every outage".into()),
+                _ => {}
+            }
+            world.env.network.cuts.clear();
+            play_to_path(world, "coordinator: goes back to its store");
+            play(world, 500);
+        }
+        end(world)
+    });
+}
+
 /// It is written only now and then, for as long as it is too slow.
 #[test]
 fn a_stop_brings_a_slow_store_level() {

@@ -1,0 +1,47 @@
+# 911. The time of a commit on many machines
+
+**Problem.** On [128 machines](802-what-makes-commits-late.md), half the shards had reported 35 ms after a version ended, all after 98 to 133, and the cut was announced after 173 to 212.
+On 183 at light load, with relays, those were 18, 55 and 115. So the leader's side was as long as the wait for the last machine.
+
+## Method
+
+The simulator's `commit_times.rs` has 128 machines with 256 shards, zones and mirrors. A packet waits up to 6 ms at each end, and each machine loses 7% of its time. One in twelve has 20 ms, and loses half.
+That gives 20 to 26 ms for half the reports, and 85 to 100 for all. Its store and witnesses are quicker than the real ones were, and processor time is free there. **None of the figures below is from real machines.**
+
+They are a client's time from reply to commit, as the mean of three seeds' medians and p99s, in ms. The test that printed them is in ebfd6e36:
+
+    NODES=128 RELAYS=1 PLANT="witnesses use relays" cargo test -p tidemark-verify --lib print_commit -- --ignored --nocapture
+
+| | No relays | With relays |
+| --- | --- | --- |
+| Before | 153, 201 | 218, 282 |
+| Commits overlap, alone | 152, 201 | 217, 276 |
+| Versions keep their schedule, alone | 147, 195 | 208, 267 |
+| Both | 146, 192 | 203, 258 |
+| Both, after a longer warm-up (`WARM_MS=7000`), as are the rest | | 201, 258 |
+| And workers leave slow relays | | 194, 248 |
+| And witnesses use no relay | | **171, 223** |
+| With no slow machine, before that last step | 100, 140 | 130, 171 |
+
+## What was built
+
+- **Witnesses use no relay.** Their round trip had four crossings, and a record of 90 kB went down nine of the relays' connections ahead of the cuts. This applies from four workers for each witness.
+- **Workers leave a slow relay.** Relays were chosen by their ids, so one in twelve was on a slow machine. Each now tells the leader its mean round trip. With two of eight relays 40 ms away, this gains 22 ms.
+- **Versions keep their schedule.** A version's timer began when it opened, so a machine that was late once stayed late until it heard of the next. That was a fourth crossing. No wall clock is needed: a schedule only ever moves earlier.
+- **Up to three commits overlap,** and none needs a free store to reach the witnesses. `models/lagging_store.py` now allows that. We had guessed 40 to 80 ms, but it gains nothing while a commit's round is shorter than a version.
+  With 25 ms a packet and a store of 36 ms, it took 372 and 470 ms to 345 and 418. The real rounds took 43 to 60 ms, so it stays.
+- **A new mirror stream is a commit, and a delta.** It was a change of layout: etcd got the whole backlog and every stream first, and then nine witnesses got them. At 8,192 shards that is about 200 kB, by count, each time that any worker takes another mirror.
+  The record's format is the same but for entries `streams/N`. An earlier release overlooks them, which is harmless, since no stream outlives a restart.
+- **A large cluster reviews placement every 100 ms, unless there is news.** In a profile of `bench-cut --shards 8192`, reviews took about a third of the leader's time, in pieces of 8 ms, and placement and the witnesses were two thirds of that.
+  In three alternate runs on a crowded machine, the leader took 0.90 to 0.92 of a core before and 0.68 to 0.84 after. From report to cut, p50 was 37, 28 and 20 ms before, and 21, 13 and 21 after. Those builds also differ by others' commits.
+
+**What it costs.** The leader has nine more connections. A placement step that waits for a timer may be 75 ms later among 1,000 workers. A part of the record has 28 deltas at most, and not 40.
+
+## Not built, in order of worth
+
+1. **Take the shards off the slowest machines.** The last row bounds the gain, at 46 to 64 ms. The rule for sick machines would also move their copies, and bring all back after 40 s. It needs a move of owners alone, and a trial on real machines, since load can make a sound machine last.
+2. **Copies report to the leader.** It would save a slow owner two of its three crossings, which we put at 35 ms here. But among 1,000 machines some shard's two other copies are both slow, and the leader would have to judge streams that only owners know.
+3. **Prompt witnesses.** The fifth of nine is already the median machine.
+4. **The note to etcd beside the witnesses.** [245](245-the-leaders-work-follows-change.md) shows why that is unsound, unless a claim could find the positions in the logs.
+
+**Tests changed.** A rewind takes a witness's record from no further past the store's note than a sound store may trail. That was one change and is now three, so its test now tries four and not two.
