@@ -3,7 +3,7 @@
 A shard whose worker or machine failed was loaded from its files, which took 0.9 to 1.4 s at 42 MB and 4.6 to 5.9 s at 440 MB.
 The targets were 150 ms for a killed worker and 0.8 s for a lost machine, at any size. [The design](../docs/design.md#followers) has the rules.
 
-**Choice.** Moves and migrations always use a follower, which replaces both kinds of preload. Followers for a failover are **off by default**, since they cost the main job its rate.
+**Choice.** Moves and migrations always use a follower, which replaces both kinds of preload. Followers for a failover are **off by default**, since they cost the main job its rate. [930](930-followers-by-default.md) measured that again, and made them the default.
 
 ## How it is built
 

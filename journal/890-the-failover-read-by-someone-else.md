@@ -55,4 +55,4 @@ Tails and relays were only skimmed.
 
 ## What followed
 
-Findings 1 and 2 were staged, and are the open bugs [A380](bug-A380-a-write-that-passed-a-late-etcd.md) and [B382](bug-B382-a-running-coordinator-commits-what-an-old-disk-lacks.md). For 3, refills now go at full speed while an urgent one waits; that has no test yet, and their order is unchanged. Finding 4 is not mended.
+Findings 1 and 2 were staged, and are the open bugs [A380](bug-A380-a-write-that-passed-a-late-etcd.md) and [B382](bug-B382-a-running-coordinator-commits-what-an-old-disk-lacks.md). For 3, refills now go at full speed while an urgent one waits; [931](931-a-stricter-check-and-urgent-refills.md) orders and tests them, and mends finding 4.

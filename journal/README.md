@@ -355,6 +355,8 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 911 | [The time of a commit on many machines](911-the-time-of-a-commit.md) |
 | 891 | [The request path's changes, read by someone else](891-the-request-path-read-by-someone-else.md) |
 | 900 | [A thousand machines](900-a-thousand-machines.md) |
+| 930 | [Followers by default](930-followers-by-default.md) |
+| 931 | [A stricter check of followers, and urgent refills first](931-a-stricter-check-and-urgent-refills.md) |
 | 950 | [A library for Go](950-go-library.md) |
 | 940 | [`CHAIN ONCE`](940-chain-once.md) |
 | 960 | [Restarting every node in turn](960-restarting-every-node.md) |

@@ -202,8 +202,7 @@ impl Cluster {
             up.args(self.shape.balance_above.map(|load| format!("--balance-above={load}")));
             up.args(self.shape.relay_above.map(|workers| format!("--relay-above={workers}")));
             up.arg(format!("--mirrors={}", self.shape.mirrors));
-            // Its data is small, and any real cluster has enough for followers.
-            up.arg("--follow-above=0");
+            up.args(self.shape.has_followers.then_some("--follow-above=0"));
             let on_crash = self.shape.on_crash.to_possible_value().expect("no mode is hidden");
             up.args(["--on-crash", on_crash.get_name()]);
             if self.shape.restores > 0 {

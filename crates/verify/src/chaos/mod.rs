@@ -168,6 +168,9 @@ struct Shape {
     #[arg(long, value_name = "BOOL", default_value_t = true)]
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     mirrors: bool,
+    /// Its data is too small for followers, which a real cluster mostly has. So three seeds in four ask for them.
+    #[arg(skip)]
+    has_followers: bool,
     // This puts etcd and the standbys under faults (journal/28-bugs-found-on-real-processes.md). No
     // gain was measured. It is off as it is for `up`, and needs etcd installed. Use it after
     // changing the coordinator.
@@ -269,7 +272,7 @@ fn break_own_cluster(
     is_interrupted: &AtomicBool,
 ) -> Result<(History, Vec<String>)> {
     let on_crash = args.flood.map_or(args.shape.on_crash, |_| OnCrash::Rollback);
-    let shape = Shape { on_crash, ..args.shape.clone() };
+    let shape = Shape { on_crash, has_followers: !seed.is_multiple_of(4), ..args.shape.clone() };
     let mut cluster = Cluster::start(&std::path::absolute(&args.dir)?, shape)?;
     let mut kinds =
         if args.faults.is_empty() { FaultKind::value_variants() } else { &args.faults }.to_vec();
