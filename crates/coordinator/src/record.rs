@@ -585,12 +585,15 @@ pub(super) fn write_ahead(swap: &mut Swap, edition: Option<Edition>) {
     }
 }
 
-/// Whether a sound store may be this far behind a witness's record, since commits do not wait for it.
-pub(super) fn may_trail(contents: &Contents, newer: Edition) -> bool {
+/// Whether a sound store may be this far behind a witness's record, since commits do not wait for it. It must know
+/// the last commit that the record names as `announced`.
+pub(super) fn may_trail(contents: &Contents, newer: Edition, announced: Option<Announced>) -> bool {
     let own = || Some((read(contents, TERM).ok()?, read::<Marking>(contents, MARK).ok()?.mark));
     let known = ahead(contents).ok().flatten().map(|it| (it.term, it.mark)).or_else(own);
     known.is_some_and(|(term, mark)| {
-        term == newer.term && newer.mark.count <= mark.count + MAX_HELD_COMMITS as u64
+        let knows_announced = announced.is_some_and(|it| it.edition.mark.count <= mark.count);
+        let most = if knows_announced { MAX_HELD_COMMITS } else { 1 };
+        term == newer.term && newer.mark.count <= mark.count + most as u64
     })
 }
 

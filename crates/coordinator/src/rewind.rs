@@ -105,7 +105,7 @@ impl Rewind {
     pub fn catch_up(&mut self, kept: &Kept) {
         let own = self.record.marking.edition();
         if self.lacks().is_some()
-            && may_trail(&self.found, kept.edition)
+            && may_trail(&self.found, kept.edition, kept.announced())
             && kept.edition.refutes(&own)
             && let Ok(mut record) = Record::decode_kept(kept)
         {
@@ -281,7 +281,7 @@ mod tests {
         let mut rewind = Rewind::of(store.clone()).unwrap();
         assert_eq!(rewind.lacks(), Some(kept.edition.mark));
         let mut later = kept.clone();
-        later.edition.mark.count += crate::leader::MAX_HELD_COMMITS as u64 + 1;
+        later.edition.mark.count += 2;
         rewind.catch_up(&later);
         assert!(rewind.lacks().is_some(), "nor does it go on past the note of an old store");
         rewind.catch_up(&kept);

@@ -141,7 +141,8 @@ impl Claim {
     pub fn seal(&mut self) -> Swap {
         let Draft { record, source, .. } = self.draft.as_mut().expect("it has been vouched for");
         let is_stored = source.revision == Revision::default() || *source == self.found;
-        self.mends_store = !is_stored && !may_trail(&self.found, record.marking.edition());
+        self.mends_store = !is_stored
+            && !may_trail(&self.found, record.marking.edition(), record.marking.announced);
         if !is_stored && !self.mends_store {
             reached("coordinator: takes the last commits from a witness");
         }

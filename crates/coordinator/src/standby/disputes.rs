@@ -118,7 +118,7 @@ impl Judge {
             }
         }
 
-        let is_trailed = may_trail(contents, newest.marking.edition());
+        let is_trailed = may_trail(contents, newest.marking.edition(), newest.marking.announced);
         let own = found.filter(|_| !is_trailed).unwrap_or(newest);
         let mut disputes = self.stored.clone();
         disputes.open = self.commits_beyond(own);
