@@ -44,4 +44,6 @@ They are a client's time from reply to commit, as the mean of three seeds' media
 3. **Prompt witnesses.** The fifth of nine is already the median machine.
 4. **The note to etcd beside the witnesses.** [245](245-the-leaders-work-follows-change.md) shows why that is unsound, unless a claim could find the positions in the logs.
 
-**Tests changed.** A rewind takes a witness's record from no further past the store's note than a sound store may trail. That was one change and is now three, so its test now tries four and not two.
+**Tests changed.** The stories of `disputes.rs` start three nodes and require that none claims. One now failed since the third started 16 ms after the two witnesses, which may rightly claim. They now hold a witness's disk until all have joined.
+
+A leader whose zone loses large packets gave way after 19 s or so, with or without these changes, and one seed then passed its test's limit of 20. It now waits 6 s for a standby's answers to hold, and not 8, since its fault has already lasted for seconds.

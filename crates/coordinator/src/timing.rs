@@ -50,6 +50,8 @@ pub(crate) const ABDICATE_AFTER: Duration = Duration::from_secs(1);
 /// Nodes that come back reach one coordinator a little before another, and short cuts end by themselves.
 /// It is also longer than the leader waits before it rebuilds lost copies, which may be cure enough.
 pub(crate) const GIVE_WAY_AFTER: Duration = Duration::from_secs(8);
+/// The same, for one that has lost large packets for seconds. A standby with that fault must have time to find it too.
+pub(crate) const GIVE_WAY_WHEN_CUT_OFF_AFTER: Duration = Duration::from_secs(6);
 /// The same, while commits wait for the store.
 pub(crate) const GIVE_WAY_WITHOUT_COMMITS_AFTER: Duration = Duration::from_millis(1500);
 /// How long a leader that gave way stays out of the running.

@@ -221,7 +221,7 @@ impl Leader {
     }
 
     pub fn is_outdone(&self) -> bool {
-        !self.stops.is_resigning() && self.surveys.is_outdone(&self.cx)
+        !self.stops.is_resigning() && self.surveys.is_outdone(&self.cx, &self.cut_offs)
     }
 
     pub fn witnessed_term(&self) -> Term {

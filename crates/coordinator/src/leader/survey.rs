@@ -18,7 +18,7 @@ use super::failures::CutOffs;
 use super::marks::Marks;
 use super::roster::{SignsOfLife, nodes_heard};
 use super::stops::can_commit;
-use crate::timing::{GIVE_WAY_AFTER, GIVE_WAY_WITHOUT_COMMITS_AFTER};
+use crate::timing::{GIVE_WAY_AFTER, GIVE_WAY_WHEN_CUT_OFF_AFTER, GIVE_WAY_WITHOUT_COMMITS_AFTER};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// A standby that hears none of this many nodes is unlikely to do better.
@@ -73,9 +73,11 @@ impl Surveys {
     }
 
     /// Whether one standby has heard more for long enough that it should lead.
-    pub fn is_outdone(&self, cx: &Context) -> bool {
+    pub fn is_outdone(&self, cx: &Context, cut_offs: &CutOffs) -> bool {
         let after = if cx.awaits_store && self.lacks_store {
             GIVE_WAY_WITHOUT_COMMITS_AFTER
+        } else if cut_offs.is_leader_cut_off() {
+            GIVE_WAY_WHEN_CUT_OFF_AFTER
         } else {
             GIVE_WAY_AFTER
         };

@@ -321,6 +321,8 @@ fn claims_with(bug: Bug, world: &mut World, store: Contents, nodes: usize) -> bo
     play(world, 100);
     world.env.store.put(world.env.now, store);
     (0..nodes).for_each(|host| world.boot(host));
+    // Two witnesses may rightly claim before a third node has joined, but not before one has synced a promise.
+    world.env.machines[1].disk_stalled_until = world.env.now + Duration::from_millis(300);
     does_with(bug, world, 8000, CLAIMS)
 }
 
