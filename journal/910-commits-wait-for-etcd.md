@@ -22,4 +22,4 @@ And each return of etcd began the ten seconds anew, so one that kept crashing st
 
 **What is left** is the contract's older limit: the cluster ends while it openly does without etcd, and most witnesses then start from snapshots.
 
-**Tests changed.** Four stories of `takeovers.rs` guard passing a late store. They keep their demands, and now set that option. Five new ones guard the default, and one seed in 19 of the sweeps has the option.
+**Tests changed.** Four stories of `takeovers.rs` guard passing a late store. They keep their demands, and now set that option. Six new ones guard the default, and one seed in 19 of the sweeps has the option.

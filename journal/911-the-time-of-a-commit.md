@@ -37,6 +37,9 @@ They are a client's time from reply to commit, as the mean of three seeds' media
 
 **What it costs.** The leader has nine more connections. A placement step that waits for a timer may be 75 ms later among 1,000 workers. A part of the record has 28 deltas at most, and not 40.
 
+**Tidying.** `standby/mod.rs` gave its rivals' claims, its watch on the store and the witnesses' records a type each, and went from 716 lines to about 600. `timing.rs` now has the timeouts that decide who leads, and asserts how they relate.
+The hundred others each serve one component, and stay beside their reasons.
+
 ## Not built, in order of worth
 
 1. **Take the shards off the slowest machines.** The last row bounds the gain, at 46 to 64 ms. The rule for sick machines would also move their copies, and bring all back after 40 s. It needs a move of owners alone, and a trial on real machines, since load can make a sound machine last.

@@ -153,7 +153,8 @@ impl Leader {
         }
         self.notes.store_problem = problem;
         self.publisher.marks.fewest = fallback.fewest_witnesses();
-        self.surveys.lacks_store = fallback.do_reads_fail();
+        self.surveys.lacks_store = fallback.do_reads_fail()
+            || (fallback.withholds() && planted("give way while a write hangs"));
         if std::mem::replace(&mut self.cx.awaits_store, fallback.withholds())
             && !fallback.withholds()
         {

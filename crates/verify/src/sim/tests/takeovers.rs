@@ -242,6 +242,21 @@ fn a_store_that_keeps_coming_back_for_a_moment_is_waived_too() {
     });
 }
 
+/// A standby can read such a store, but could write it no sooner.
+#[test]
+fn a_leader_whose_writes_are_slow_does_not_give_way() {
+    guards_against("give way while a write hangs", |seed| {
+        let world = &mut six_nodes(seed, DEFAULT_LEASE);
+        world.env.store.delay = Duration::from_millis(900);
+        play(world, 4000);
+        if probe::times_reached("coordinator: abdicates") > 0 {
+            return Err("it gives way".into());
+        }
+        world.env.store.delay = Duration::ZERO;
+        end(world)
+    });
+}
+
 /// It is written only now and then, for as long as it is too slow.
 #[test]
 fn a_stop_brings_a_slow_store_level() {
