@@ -28,6 +28,8 @@ The command is `scripts/followers-cost.py BINARY off on NICE PAUSE` at that comm
 | Serving while loading | Its core is at bb66945e, and **it was not built whole or run on the main job**. No key could be served for 0.15 to 0.23 s at 42 MB, or 1.8 s at 440 MB, which misses the targets before anything else is counted |
 | An index into the log in place of a store | Argued. It saves memory, but still decodes and hashes every effect and keeps the receipts, and adds a second way for every command to read |
 
+The leader goes over every shard to choose followers. With 4,096 idle shards that function alone was 5% of its samples, so above 125 workers it now does so less often: every 0.8 s among 1,000. That gain was not measured.
+
 ## Failover
 
 The study's `failover.py`: six nodes, etcd and the generator on five cores of a busy Xeon, where they had priority over other work. The peak was 932,000 a second, and the runs had 560,000 or 650,000. The cores were 91 to 98% busy. No answer was wrong, and no line was an error.

@@ -20,6 +20,8 @@ use super::moves::Moves;
 use crate::leader::context::Context;
 
 const PLAN_EVERY: Duration = Duration::from_millis(100);
+/// A plan goes over every shard while commits wait, so a large cluster makes one less often.
+const GATHERINGS_PER_PLAN: u32 = 40;
 /// A worker that has given a follower up is asked for no other for this long.
 const REST_FOR: Duration = Duration::from_secs(5);
 /// A first read takes a core. So a node has one under way for every so many workers.
@@ -61,7 +63,7 @@ impl Followers {
         let is_due = now >= self.plan_at;
         let least_bytes = cx.config.follow_above_bytes;
         if is_due {
-            self.plan_at = now + PLAN_EVERY;
+            self.plan_at = now + PLAN_EVERY.max(cx.gathering_time() * GATHERINGS_PER_PLAN);
             self.keep_the_useful(cx, census, now, least_bytes);
             self.choose(cx, moves, census, now, least_bytes);
         }
