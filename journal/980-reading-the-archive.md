@@ -75,6 +75,9 @@ Ten switchovers ran under counters and chains, eight of them after a first attem
 
 Reading by the writer's author found that `changes --from T --follow` printed cuts from before a time that was yet to come. It now waits for the index to reach that time.
 
+Another reader closed both clusters for good. `promote` trusted any follower that was alive, so it made the mark while that had yet to meet a damaged object. It now waits until the follower has applied the last cut, or else reads that cut itself.
+If the old cluster still writes, the cuts that it adds meanwhile are not checked first. Should one of those be damaged, `restore --at` opens the standby.
+
 ## Tests changed
 
 The case of A196 gave `s3://` and `file://` as URLs that must be refused. They now work, so it gives `gs://` and `ftp://`.

@@ -3,6 +3,7 @@
 mod common;
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::SystemTime;
 
 use common::{
@@ -99,11 +100,10 @@ fn a_lost_object_is_named_and_leaves_the_new_cluster_empty_and_open() {
     write(&source, &format!("SET {} 1; SET {} 1", key_on(0, 2), key_on(1, 2)));
     next_cut(&source);
     source.stop();
-    let periods = fs::read_dir(format!("{url}/data")).unwrap().flatten();
-    let objects = Vec::from_iter(periods.flat_map(|it| fs::read_dir(it.path()).unwrap().flatten()));
+    let objects = objects_in(&url);
     let target = beside(&source, "--shards 1");
     assert!(objects.len() >= 2);
-    for object in objects.iter().map(|it| it.path()) {
+    for object in objects {
         let bytes = fs::read(&object).unwrap();
         fs::remove_file(&object).unwrap();
         for flags in ["", "--check", "--shards 0 --yes"] {
@@ -254,4 +254,33 @@ fn a_standby_goes_past_a_gap_and_is_promoted_although_its_follower_has_died() {
     run(&standby, "promote").unwrap();
     assert_eq!(standby.connect().call::<Vec<String>>("KEYS *").unwrap(), ["gold"]);
     assert_eq!(get(&standby, "gold").unwrap(), "11");
+}
+
+#[test]
+fn no_mark_closes_the_old_cluster_while_a_follower_has_yet_to_meet_a_damaged_object() {
+    let (source, url) = archiving("--shards 1 --workers 1", None);
+    let standby = beside(&source, "--shards 1");
+    next_cut(&source);
+    let follower = follow(&standby, &url);
+    signal(follower.pid(), Signal::STOP);
+    write(&source, "SET gold 1");
+    next_cut(&source);
+    for object in objects_in(&url) {
+        let mut bytes = fs::read(&object).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(object, bytes).unwrap();
+    }
+    let promotion = Running::spawn(standby.command("promote"));
+    // So that it sees the follower alive, before that dies.
+    next_cut(&source);
+    signal(follower.pid(), Signal::CONT);
+    let refusal = promotion.refusal();
+    assert!(refusal.contains("nothing was promoted"), "{refusal}");
+    next_cut(&source);
+    assert_eq!(get(&source, "gold").unwrap(), "1");
+}
+
+fn objects_in(dir: &str) -> Vec<PathBuf> {
+    let periods = fs::read_dir(format!("{dir}/data")).unwrap().flatten();
+    periods.flat_map(|it| fs::read_dir(it.path()).unwrap().flatten()).map(|it| it.path()).collect()
 }

@@ -90,6 +90,11 @@ impl Index {
         self.require(self.numbers()?.end - 1)
     }
 
+    pub fn last_cut(&self) -> Result<CutLabel> {
+        let numbers = self.numbers()?;
+        Ok(self.cut_up_to(numbers.end - 1, &numbers)?.label())
+    }
+
     /// Makes the mark of the standby `by` the last entry, unless another's is. It may be repeated.
     /// Returns the last cut.
     pub fn promote(&self, by: ClusterId) -> Result<CutLabel> {
@@ -101,6 +106,6 @@ impl Index {
         if last.body != (Body::Promoted { by }) {
             return Err(ArchiveError::PromotedOther);
         }
-        Ok(self.cut_up_to(last.number, &self.numbers()?)?.label())
+        self.last_cut()
     }
 }

@@ -62,6 +62,11 @@ pub enum BackupError {
     NoStandby,
     #[error("the cluster's restore has not said which archive it follows; give that URL")]
     UnknownArchive,
+    #[error(
+        "nothing was promoted, since the last cut cannot be loaded: {0}. To open the standby as of an \
+         earlier time, run `tidemark restore URL --at TIME`"
+    )]
+    NotPromoted(String),
     #[error("the standby follows another cluster's archive")]
     OtherArchive,
     #[error("the cluster has no `archive`, so no standby can follow it")]

@@ -138,6 +138,7 @@ impl Following<'_> {
         loop {
             let cut = self.follower.cut();
             if std::mem::replace(&mut self.notes.note.cut, cut.number) != cut.number {
+                self.notes.written_at = None;
                 progress(Progress::Reached(cut));
             }
             self.notes.renew(self.target).map_err(BackupError::partial)?;
@@ -232,26 +233,42 @@ impl<'a> Standby<'a> {
     /// Ends the archive, and returns its last cut once the cluster is open with that. It may be repeated.
     /// `progress` hears only of a restore that it has to do itself.
     pub fn promote(mut self, progress: impl FnMut(usize, usize)) -> Result<CutLabel, BackupError> {
-        // The mark closes the old cluster, so it is not made for what cannot be loaded.
-        let is_followed = self.followed_cut().is_some();
-        if self.follower.is_some() && !is_followed {
-            let source = Source::Archive(Moment::find(&self.index, None)?);
-            ShardId::all(source.shards()).try_for_each(|shard| source.verify(shard))?;
-        }
+        let may_be_followed = match self.index.end()?.body {
+            Body::Promoted { .. } => true,
+            _ => self.require_loadable()?,
+        };
         let last = self.index.promote(self.own)?;
-        while is_followed && self.followed_cut().is_some() {}
+        while may_be_followed && self.followed_cut().is_some() {}
         let is_open =
             |it: &Self| Target::connect(it.cluster, None).map(|mut it| it.restore().is_none());
         if self.follower.is_none() || is_open(&self)? {
             return Ok(last);
         }
         tracing::info!("no `restore --follow` runs, so the last cut is loaded whole");
-        let source = Source::Archive(Moment::find(&self.index, None)?);
+        let source = self.last_cut()?;
         match restore(self.cluster, &source, progress) {
             // The follower was only slow.
             Err(BackupError::ClusterInUse) if is_open(&self)? => Ok(last),
             other => other.map(|_| last),
         }
+    }
+
+    /// The mark closes the old cluster, so it waits until the follower has applied the cut that is last
+    /// now. Returns false if no follower runs, and it has read that cut itself.
+    fn require_loadable(&mut self) -> Result<bool, BackupError> {
+        let wanted = self.index.last_cut()?.number;
+        while let Some(cut) = self.followed_cut() {
+            if cut >= wanted {
+                return Ok(true);
+            }
+        }
+        let source = self.last_cut()?;
+        let verified = ShardId::all(source.shards()).try_for_each(|shard| source.verify(shard));
+        verified.map(|()| false).map_err(|error| BackupError::NotPromoted(error.to_string()))
+    }
+
+    fn last_cut(&self) -> Result<Source, BackupError> {
+        Ok(Source::Archive(Moment::find(&self.index, None)?))
     }
 }
 

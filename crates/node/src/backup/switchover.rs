@@ -56,7 +56,10 @@ pub fn switch_over(
         }
     }
     say("promoting the standby");
-    standby.promote(|done, shards| say(&format!("restoring {done}/{shards} shards")))
+    match standby.promote(|done, shards| say(&format!("restoring {done}/{shards} shards"))) {
+        Err(BackupError::NotPromoted(why)) => Err(BackupError::SwitchoverStopped(why)),
+        other => other,
+    }
 }
 
 /// Reopens a cluster that a switchover has closed. Says whether it was closed.
