@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Deps, Now, Recovery, ShardId, Time};
+use tidemark_dpr::{Deps, NodeId, Now, Recovery, ShardId, Time};
 use tidemark_proto::{Change, CoordinatorToNode, CopyState, Links, WorkerId};
 
 use super::context::Context;
@@ -76,10 +76,15 @@ impl Failure {
         let layout = &cx.view.layout;
         let survives = |worker| !self.causes.contains_key(&worker) && is_connected(cx, worker);
         let can_persist = |shard: ShardId| {
-            let copies = cx.heard[shard.index()].state.iter().flat_map(|state| &state.copies);
-            let whole = copies
-                .filter(|it| !matches!(it.state, CopyState::Failed(_) | CopyState::Refilling))
-                .map(|it| it.node);
+            let is_whole = |node: &NodeId| match &cx.heard[shard.index()].state {
+                Some(state) => state.copies.iter().any(|it| {
+                    it.node == *node
+                        && !matches!(it.state, CopyState::Failed(_) | CopyState::Refilling)
+                }),
+                // A new leader has heard nothing from the owners that failed with the last one.
+                None => !planted("a new leader expects no copy"),
+            };
+            let whole = cx.placement(shard).copies.iter().copied().filter(is_whole);
             cx.copy_quorum(shard)
                 .is_met_by(whole.filter(|&it| survives(layout.worker_on(it, shard))))
         };

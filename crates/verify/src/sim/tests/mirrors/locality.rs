@@ -114,6 +114,20 @@ fn a_survivor_that_is_in_a_long_turn_is_waited_for() {
     });
 }
 
+#[test]
+fn so_it_is_when_the_lost_machine_led() {
+    guards_in_some_seed("a new leader expects no copy", |seed| {
+        let world = &mut busy_cluster(seed, true);
+        let (survivor, leader) = (worker_on(world, 3), status(world).leader);
+        world.power_off(leader.0.into());
+        play(world, 400 + 50 * (seed % 10));
+        add_players(world);
+        play(world, 50);
+        world.hold(survivor, world.env.now + Duration::from_millis(450));
+        stays_local(world)
+    });
+}
+
 /// The victim's first worker is back at once. Its other one, and the `others`, take a moment longer.
 fn restart(seed: u64, others: &[Host]) -> Result<(), String> {
     let world = &mut busy_cluster_with(seed, true, |shape| {
