@@ -54,7 +54,7 @@ Sending to all shards side by side showed no gain for a backup (3.8 to 4.2 s, ag
 
 ## The standby
 
-A standby is a restore that does not finish. The coordinator already records that, closes the cluster and stops its expiry, so no server code changed.
+A standby is a restore that does not finish. The coordinator already records that, closes the cluster and stops its expiry, so it needs almost no server code.
 
 | Question | Choice | Instead of |
 | --- | --- | --- |
@@ -77,6 +77,11 @@ Reading by the writer's author found that `changes --from T --follow` printed cu
 
 Another reader closed both clusters for good. `promote` trusted any follower that was alive, so it made the mark while that had yet to meet a damaged object. It now waits until the follower has applied the last cut, or else reads that cut itself.
 If the old cluster still writes, the cuts that it adds meanwhile are not checked first. Should one of those be damaged, `restore --at` opens the standby.
+
+The same reader had a standby lose a shard, and gave that up. The follower went on, and `promote` opened a cluster that lacked a quarter of its keys. A plain restore could have done the same.
+Giving up a shard now changes the id of a restore that is filling the cluster, so that one stops and the next starts from nothing. A restore also stops if its cluster's history no longer has its last commit, as after a rewind. That second case was not staged.
+
+`object_store` panics at an endpoint with no scheme, or a key that ends in a newline, so the variables are checked first.
 
 ## Tests changed
 

@@ -39,6 +39,9 @@ const READ_AHEAD_BYTES: u64 = 64 << 20;
 /// One of these must say where a bucket is. Nothing is sent to a server that was only guessed.
 const S3_LOCATORS: [&str; 5] =
     ["AWS_REGION", "AWS_DEFAULT_REGION", "AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"];
+const S3_CREDENTIALS: [&str; 2] = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
+/// It may be set and empty.
+const S3_TOKEN: &str = "AWS_SESSION_TOKEN";
 /// A file is copied in parts of this size. S3 takes 10,000 of them.
 const PART_BYTES: usize = 16 << 20;
 
@@ -74,11 +77,13 @@ impl Bucket {
                 std::fs::read_dir(path).map_err(|error| unusable(url, &error))?;
                 open_directory(path)
             }
-            Url::S3 { .. } if S3_LOCATORS.iter().all(|it| std::env::var_os(it).is_none()) => {
-                let why = "set AWS_REGION, or AWS_ENDPOINT_URL for a server other than Amazon's";
-                return Err(ArchiveError::Store { place: url.to_string(), why: why.into() });
+            Url::S3 { bucket, prefix } => {
+                let variables = std::env::vars_os()
+                    .map(|(name, value)| [name, value].map(|it| it.to_string_lossy().into_owned()));
+                let refuse = |why| ArchiveError::Store { place: url.to_string(), why };
+                check_variables(variables).map_err(refuse)?;
+                open_s3(bucket, prefix)
             }
-            Url::S3 { bucket, prefix } => open_s3(bucket, prefix),
         };
         Bucket::over(url, store.map_err(|error| unusable(url, &error))?)
     }
@@ -228,6 +233,41 @@ fn open_directory(path: &std::path::Path) -> object_store::Result<Arc<dyn Object
     Ok(Arc::new(store.with_fsync(true).with_automatic_cleanup(true)))
 }
 
+/// `object_store` panics at a value that cannot go in a request. No value is quoted, since it may be a secret.
+fn check_variables(
+    variables: impl Iterator<Item = [String; 2]>,
+) -> std::result::Result<(), String> {
+    let mut is_located = false;
+    for [name, value] in variables {
+        let is_locator = S3_LOCATORS.contains(&&*name);
+        let is_sent = is_locator
+            || S3_CREDENTIALS.contains(&&*name)
+            || (name == S3_TOKEN && !value.is_empty());
+        let is_plain = !value.is_empty() && value.bytes().all(|it| it.is_ascii_graphic());
+        if is_sent && !is_plain {
+            return Err(format!(
+                "{name} is empty, or has a space, a line's end or a character outside ASCII"
+            ));
+        } else if is_locator && name.contains("ENDPOINT") && !is_endpoint(&value) {
+            return Err(format!("{name} must be like https://host:port, with no user or password"));
+        } else if is_locator
+            && name.contains("REGION")
+            && !is_endpoint(&format!("https://s3.{value}.example"))
+        {
+            return Err(format!("{name} is not the name of a region"));
+        }
+        is_located |= is_locator;
+    }
+    let how = "set AWS_REGION, or AWS_ENDPOINT_URL for a server other than Amazon's";
+    if is_located { Ok(()) } else { Err(how.into()) }
+}
+
+fn is_endpoint(text: &str) -> bool {
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-._:/[]".contains(c);
+    let is_http = |url: reqwest::Url| ["http", "https"].contains(&url.scheme());
+    text.contains("://") && text.chars().all(is_plain) && text.parse().is_ok_and(is_http)
+}
+
 #[allow(deprecated, reason = "ring is the provider that Tidemark builds")]
 fn open_s3(bucket: &str, prefix: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
     // It fails only if one is installed already.
@@ -263,6 +303,30 @@ fn without_details(message: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    /// It only looks at text, and sends nothing.
+    #[test]
+    fn variables_that_cannot_go_in_a_request_are_named_and_not_quoted() {
+        let check = |name: &str, value: &str| {
+            let variables = [["AWS_ENDPOINT", "http://127.0.0.1:9000"], [name, value]];
+            super::check_variables(variables.into_iter().map(|it| it.map(String::from)))
+        };
+        for (name, value) in [
+            ("AWS_ENDPOINT_URL", "secret:9000"),
+            ("AWS_ENDPOINT_URL", "http://me:secret@127.0.0.1"),
+            ("AWS_ENDPOINT_URL", "http://secret:port"),
+            ("AWS_ACCESS_KEY_ID", "secret\n"),
+            ("AWS_SESSION_TOKEN", "secret\n"),
+            ("AWS_REGION", "secret{"),
+        ] {
+            let why = check(name, value).unwrap_err();
+            assert!(why.contains(name) && !why.contains("secret"), "{why}");
+        }
+        assert_eq!(
+            [check("AWS_REGION", "eu-west-1"), check("AWS_SESSION_TOKEN", "")],
+            [Ok(()), Ok(())]
+        );
+    }
+
     #[test]
     fn a_refusal_that_quotes_credentials_is_cut_down_to_its_code() {
         let said = "403 Forbidden: <?xml?><Error><Code>SignatureDoesNotMatch</Code>\

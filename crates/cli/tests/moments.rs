@@ -284,3 +284,36 @@ fn objects_in(dir: &str) -> Vec<PathBuf> {
     let periods = fs::read_dir(format!("{dir}/data")).unwrap().flatten();
     periods.flat_map(|it| fs::read_dir(it.path()).unwrap().flatten()).map(|it| it.path()).collect()
 }
+
+#[test]
+fn a_standby_that_gives_up_a_shard_is_loaded_again_before_it_opens() {
+    let (source, url) = archiving("--shards 2 --workers 1", None);
+    let flags = "--shards 2 --workers 1";
+    let mut standby = beside(&source, flags);
+    let keys = [0, 1].map(|shard| key_on(shard, 2));
+    write(&source, &format!("SET {} 1; SET {} 1", keys[0], keys[1]));
+    next_cut(&source);
+    let follower = follow(&standby, &url);
+    next_cut(&source);
+    standby.stop();
+    fs::remove_dir_all(standby.dir().join("node-0/shard-1")).unwrap();
+    standby.start_unready(flags);
+    eventually("the shard to be called lost", || {
+        let status = standby.status().0.to_string();
+        if status.contains("accept disk 0") {
+            let _ = run(&standby, "accept disk 0 --yes");
+        }
+        status.contains("accept lost-shards")
+    });
+    run(&standby, "accept lost-shards --yes").unwrap();
+    assert!(follower.refusal().contains("stopped part way"));
+    run(&standby, &format!("promote {url}")).unwrap();
+    assert_eq!(keys.map(|key| get(&standby, &key).unwrap()), ["1", "1"]);
+
+    // What the old cluster has committed since can still be got out.
+    let backup = source.scratch().join("last");
+    eventually("it to close", || source.status().0["problems"].to_string().contains("for good"));
+    assert!(
+        run(&source, &format!("backup {}", backup.display())).unwrap().contains("holds 2 shards")
+    );
+}

@@ -17,15 +17,27 @@ const LIST_AFTER: Duration = Duration::from_secs(3);
 pub(super) struct Arrivals {
     index: Index,
     sure_at: Instant,
+    is_away: bool,
 }
 
 impl Arrivals {
     pub fn new(index: &Index) -> Arrivals {
-        Arrivals { index: index.clone(), sure_at: Instant::now() }
+        Arrivals { index: index.clone(), sure_at: Instant::now(), is_away: false }
     }
 
-    /// `None` if it has not been written yet.
+    /// `None` if it has not been written yet, or the store is away.
     pub fn poll(&mut self, number: u64) -> Result<Option<Entry>> {
+        let found = self.look(number);
+        let is_away = matches!(found, Err(ArchiveError::Store { .. }));
+        if let (Err(error), false, true) =
+            (&found, std::mem::replace(&mut self.is_away, is_away), is_away)
+        {
+            tracing::warn!("waiting for the archive: {error}");
+        }
+        if is_away { Ok(None) } else { found }
+    }
+
+    fn look(&mut self, number: u64) -> Result<Option<Entry>> {
         let mut entry = self.index.get(number)?;
         if entry.is_none() && self.sure_at.elapsed() < LIST_AFTER {
             return Ok(None);

@@ -42,6 +42,14 @@ pub fn set_draining(cx: &mut Context, id: NodeId, is_draining: bool) -> Result<(
     Ok(())
 }
 
+/// Keeps a restore that is filling the cluster from opening it, since some of what it wrote is lost.
+pub fn disown_restore(cx: &mut Context) {
+    if let Some(restore) = cx.view.restore.clone().filter(|it| it.is_filling) {
+        let id = RestoreId(restore.id.0.wrapping_add(1));
+        cx.decide(Change::Restore(Restore { id, ..restore }));
+    }
+}
+
 /// Closes the cluster for good.
 pub fn close_as_replaced(cx: &mut Context) {
     let replaced = Restore { id: RestoreId::REPLACED, is_filling: false, shards: Vec::new() };

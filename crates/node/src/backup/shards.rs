@@ -40,6 +40,10 @@ fn serving_shards(status: &ClusterStatus) -> BTreeSet<ShardId> {
 pub fn start_empty(cluster: &Cluster, shards: &[ShardId]) -> Result<(), BackupError> {
     give_up(cluster, shards)?;
     let mut target = Target::connect(cluster, None)?;
+    // The restore has to be run again, and gives every shard its code.
+    if target.restore().is_some_and(|it| it.is_filling) {
+        return Ok(());
+    }
     let lost = lost_shards(&status(cluster)?);
     let mut share = || {
         present_code(&mut target, shards, &lost)?.give(&mut target, shards)?;

@@ -134,7 +134,6 @@ impl Following<'_> {
         &mut self,
         progress: &mut impl FnMut(Progress),
     ) -> Result<Option<CutLabel>, BackupError> {
-        let mut is_store_away = false;
         loop {
             let cut = self.follower.cut();
             if std::mem::replace(&mut self.notes.note.cut, cut.number) != cut.number {
@@ -142,9 +141,7 @@ impl Following<'_> {
                 progress(Progress::Reached(cut));
             }
             self.notes.renew(self.target).map_err(BackupError::partial)?;
-            let polled = self.follower.poll();
-            let was_away = std::mem::replace(&mut is_store_away, polled.is_err());
-            match polled {
+            match self.follower.poll() {
                 Ok(Some(Arrival::Cut(blocks))) => {
                     if !send_cut(&blocks, &mut self.loaded, self.target, |it| self.notes.renew(it))?
                     {
@@ -159,12 +156,6 @@ impl Following<'_> {
                     return Err(ArchiveError::PromotedOther.into());
                 }
                 Ok(None) => sleep(POLL),
-                Err(error @ ArchiveError::Store { .. }) => {
-                    if !was_away {
-                        tracing::warn!("the standby waits for its archive: {error}");
-                    }
-                    sleep(POLL);
-                }
                 Err(error) => return Err(BackupError::partial(error)),
             }
         }

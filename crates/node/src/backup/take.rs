@@ -150,7 +150,7 @@ impl<'a> Attempt<'a> {
         bytes_per_s: u64,
     ) -> Result<Self, BackupError> {
         let view = net.view();
-        if view.restore.is_some() {
+        if view.restore.as_ref().is_some_and(|it| it.id.changes_keys()) {
             return Err(BackupError::Restoring);
         }
         let mut shards = Vec::new();
@@ -332,7 +332,7 @@ impl<'a> Attempt<'a> {
     /// A cut is of use only while it names the owners that are tapped.
     fn follow_view(&mut self) -> Result<(), BackupError> {
         let (view, mut moved) = (self.net.view(), Vec::new());
-        if view.restore.is_some() {
+        if view.restore.as_ref().is_some_and(|it| it.id.changes_keys()) {
             return Err(BackupError::Restoring);
         }
         for (shard, tapped) in ShardId::all(self.shards.len()).zip(&mut self.shards) {

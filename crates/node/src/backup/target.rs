@@ -11,7 +11,7 @@ use tidemark_command::chain::Step;
 use tidemark_command::reply::{Item, Malformed, Reader};
 use tidemark_command::{Database, Reply, encode_command, shard_of};
 use tidemark_dpr::{ChainNumber, ClusterId, NodeId, Session, SessionId, ShardId, Time, WallTime};
-use tidemark_proto::{Restore, RestoreId, RestoreStep, Trust, View};
+use tidemark_proto::{Point, Restore, RestoreId, RestoreStep, Trust, View};
 use tidemark_store::{ExportedKey, Store};
 use tidemark_worker::import::{Piece, encode_step};
 
@@ -33,8 +33,10 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub(super) enum Stop {
     #[error("the workers do not hear from the coordinator")]
     Unannounced,
-    #[error("another restore has begun")]
+    #[error("another restore has begun, or a shard was given up")]
     Replaced,
+    #[error("the cluster has gone back, and lost some of what was written")]
+    WentBack,
     #[error("shard {0} answered {1}")]
     Refused(ShardId, String),
     #[error("the backup lacks the receipts of chain {1} of shard {0}")]
@@ -73,6 +75,8 @@ pub(super) struct Target {
     session: Session,
     shards: usize,
     lanes: Vec<Lane>,
+    /// Where the cluster had got to at the last commit. The lanes' sessions do not outlast one.
+    committed: Option<Point>,
 }
 
 fn new_session() -> Session {
@@ -93,7 +97,7 @@ impl Target {
         let shards = view.settings.shards;
         let lane = |_| Lane { session: new_session(), queued: Vec::new(), in_flight: None };
         let (admin, lanes) = (Admin::new(cluster), (0..shards).map(lane).collect());
-        Ok(Target { reactor, admin, id, session: new_session(), shards, lanes })
+        Ok(Target { reactor, admin, id, session: new_session(), shards, lanes, committed: None })
     }
 
     pub fn view(&mut self) -> &View {
@@ -337,6 +341,7 @@ impl Target {
             let session = std::mem::replace(&mut self.lanes[lane].session, new_session());
             self.wait_for_commit(session)?;
         }
+        self.committed = Some(self.view().point());
         Ok(())
     }
 
@@ -363,6 +368,8 @@ impl Target {
         loop {
             if self.restore().map(|restore| restore.id) != self.id {
                 return Err(Stop::Replaced);
+            } else if self.committed.is_some_and(|point| self.reactor.core().lacks(point)) {
+                return Err(Stop::WentBack);
             }
             if let Some(Completion { session, tag, result }) = self.reactor.core().poll_completion()
             {

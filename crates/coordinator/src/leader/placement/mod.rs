@@ -47,6 +47,7 @@ use self::room::Room;
 use self::spread::Spread;
 use self::stand_ins::StandIns;
 use super::context::Context;
+use super::operator::disown_restore;
 use super::stops::is_in_service;
 
 /// How long a load may make no progress before another copy is tried. It doubles with each attempt,
@@ -216,6 +217,7 @@ impl Placer {
         if self.failures.is_lost(cx, now, shard) {
             reached("coordinator: an operator gives up a lost shard");
             tracing::warn!(%shard, "an operator has given up this shard's data; it starts empty");
+            disown_restore(cx);
             cx.finder.start_afresh(shard);
             cx.decide_cut();
             self.assign(cx, now, shard, cx.placement(shard).owner);
