@@ -14,8 +14,9 @@ use tidemark_proto::copy::Payload;
 use crate::format::{FileKind, FileName, Footprint, Identity, Kind, Record, Salt};
 use crate::fs::{ReadMeter, Volume};
 use crate::records::Records;
+use crate::replica::Replay;
 use crate::shared_log::{SHARED_LOG_DIR, SharedLogId};
-use crate::unarchived::Listed;
+use crate::unarchived::{Listed, view_of_copy};
 
 /// Blocks that a search comes across are kept up to this much, so that they are read only once.
 const MAX_KEPT_BYTES: u64 = 64 << 20;
@@ -168,6 +169,29 @@ impl BlockFinder {
         Ok(())
     }
 
+    /// Opens all that leads from an empty shard to a committed position: what is in files, and the
+    /// blocks after that. A busy shard's log may have been cut several times since the position.
+    pub fn open_whole(&self, shard: ShardId, to: Position) -> Option<(Replay, Vec<Payload>)> {
+        let (mut positions, mut blocks) = (vec![to], Vec::new());
+        while let Some((prev, block)) = self.staged(shard, positions[blocks.len()]) {
+            positions.push(*prev);
+            blocks.push(block.clone());
+        }
+        let (replay, staged) = [false, true].into_iter().find_map(|has_moved| {
+            let copy = view_of_copy(&self.volume, self.cluster, shard, has_moved);
+            let mut copy = copy.with_meter(self.meter.clone());
+            copy.survey_beside_writer().ok()?;
+            // The files nearly always reach the oldest of them. But they may begin after it.
+            let mut counts = [blocks.len()].into_iter().chain(0..blocks.len());
+            counts.find_map(|count| Some((copy.open_replay(None, positions[count])?, count)))
+        })?;
+        Some((replay, blocks.drain(..staged).rev().collect()))
+    }
+
+    fn staged(&self, shard: ShardId, end: Position) -> Option<&(Position, Payload)> {
+        self.shared_logs.values().find_map(|(_, it)| it.get(&(shard, end)))
+    }
+
     /// What the shard's copy takes on disk. It counts a snapshot that is being written as log.
     pub fn footprint(&self, shard: ShardId) -> Footprint {
         let files = self.volume.shard(shard).list().unwrap_or_default();
@@ -242,7 +266,7 @@ impl BlockFinder {
         let files = &self.shards[&search.shard].files;
         while !search.is_over() {
             let (shard, end) = (search.shard, search.at);
-            let staged = self.shared_logs.values().find_map(|(_, it)| it.get(&(shard, end)));
+            let staged = self.staged(shard, end);
             let staged = staged.map(|(prev, payload)| (*prev, Place::InMemory(payload.clone())));
             let filed = || {
                 let mut newest_first = files.iter().rev().take_while(|_| uses_segments);

@@ -41,7 +41,5 @@ pub use fs::{
 pub use hashed::{Hashed, Recent, RunningHash};
 pub use replica::{LoadError, Replay, Replica, room_for};
 pub use shared_log::{SharedLog, SharedLogDir, SharedLogId, SharedLogLimits, Tidying};
-pub use unarchived::{
-    UNARCHIVED_DIR, is_unarchived_snapshot, open_committed, unarchived_name, unarchived_shard,
-};
+pub use unarchived::{UNARCHIVED_DIR, is_unarchived_snapshot, unarchived_name, unarchived_shard};
 pub use writer::{Limits, Recipient, SnapshotPhase, Writer};

@@ -5,12 +5,11 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use tidemark_dpr::{ClusterId, Incarnation, Position, ShardId};
+use tidemark_dpr::{ClusterId, ShardId};
 
 use crate::format::{FileKind, FileName};
-use crate::fs::{Fs, ReadFile, ReadMeter, Stat, Volume, WriteFile};
-use crate::replica::{Replay, Replica};
-use crate::shared_log::{SharedLogDir, SharedLogId, SharedLogLimits};
+use crate::fs::{Fs, ReadFile, Stat, Volume, WriteFile};
+use crate::replica::Replica;
 
 pub const UNARCHIVED_DIR: &str = "unarchived";
 
@@ -79,24 +78,15 @@ impl Listed {
     }
 }
 
-/// Opens all that leads to a committed position, from the newest snapshot that does. A busy shard's
-/// log may have been cut several times since then.
-pub fn open_committed(
+/// A copy as it is now, without its shared logs. With `has_moved`, it has its unarchived files too.
+pub(crate) fn view_of_copy(
     volume: &Arc<dyn Volume>,
     cluster: ClusterId,
     shard: ShardId,
-    position: Position,
-    meter: &ReadMeter,
-) -> Option<Replay> {
-    let reader = SharedLogId { cluster, worker: 0, incarnation: Incarnation(0) };
-    let shared = SharedLogDir::new(volume.clone(), reader, SharedLogLimits::default());
-    [false, true].into_iter().find_map(|has_moved| {
-        let fs = WithMoved { volume: volume.clone(), shard, has_moved, files: BTreeMap::new() };
-        let replica = Replica::new(Box::new(fs), cluster, shard).with_meter(meter.clone());
-        let mut replica = replica.with_shared_log_dir(shared.clone());
-        replica.survey_beside_writer().ok()?;
-        replica.open_replay(None, position)
-    })
+    has_moved: bool,
+) -> Replica {
+    let fs = WithMoved { volume: volume.clone(), shard, has_moved, files: BTreeMap::new() };
+    Replica::new(Box::new(fs), cluster, shard)
 }
 
 /// A copy's directory, only for reading, from which nothing goes that has been listed.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use tidemark_dpr::{NodeId, Position, ShardId};
-use tidemark_log::{BlockFinder, ReadMeter, Volume, open_committed};
+use tidemark_log::{BlockFinder, ReadMeter, Volume};
 use tidemark_proto::copy::Payload;
 
 use super::messages::{Order, Outcome, Span, Task};
@@ -72,59 +72,56 @@ impl Uploader {
         }
         let mut objects = Objects::new(bucket, self.node, order, &self.activity);
         self.activity.set_reading(true);
+        self.finder.take_if(|it| it.cluster() != order.cluster);
+        let meter = self.activity.meter.clone();
+        let new = || BlockFinder::new(self.volume.clone(), order.cluster, meter);
+        let finder = self.finder.get_or_insert_with(new);
+        finder.begin_round();
         let outcomes = match order.task {
-            Task::Runs => self.store_all_runs(order, &mut objects),
-            Task::Snapshots => self.store_snapshots(order, &mut objects),
+            Task::Runs => store_all_runs(finder, &order.spans, &mut objects),
+            Task::Snapshots => store_snapshots(finder, &order.spans, &mut objects),
         };
         self.activity.set_reading(false);
         objects.finish().map_err(|error| error.to_string())?;
         self.has_worked = true;
         Ok(outcomes)
     }
+}
 
-    fn store_all_runs(&mut self, order: &Order, objects: &mut Objects) -> Vec<Outcome> {
-        let Uploader { volume, finder, activity, .. } = self;
-        finder.take_if(|it| it.cluster() != order.cluster);
-        let new = || BlockFinder::new(volume.clone(), order.cluster, activity.meter.clone());
-        let finder = finder.get_or_insert_with(new);
+fn store_all_runs(finder: &mut BlockFinder, spans: &[Span], objects: &mut Objects) -> Vec<Outcome> {
+    let mut outcomes = Vec::from_iter(spans.iter().map(|&it| store_runs(finder, it, objects)));
+    if outcomes.iter().any(|it| matches!(it, Outcome::Lacking)) {
+        thread::sleep(LATE_COPY);
         finder.begin_round();
-        let mut outcomes =
-            Vec::from_iter(order.spans.iter().map(|&it| store_runs(finder, it, objects)));
-        if outcomes.iter().any(|it| matches!(it, Outcome::Lacking)) {
-            thread::sleep(LATE_COPY);
-            finder.begin_round();
-            for (outcome, &span) in outcomes.iter_mut().zip(&order.spans) {
-                if matches!(outcome, Outcome::Lacking) {
-                    *outcome = store_runs(finder, span, objects);
-                }
+        for (outcome, &span) in outcomes.iter_mut().zip(spans) {
+            if matches!(outcome, Outcome::Lacking) {
+                *outcome = store_runs(finder, span, objects);
             }
         }
-        outcomes
     }
+    outcomes
+}
 
-    fn store_snapshots(&self, order: &Order, objects: &mut Objects) -> Vec<Outcome> {
-        let began = Instant::now();
-        let store = |&Span { shard, to, .. }: &Span| {
-            if began.elapsed() > SNAPSHOTS_WITHIN {
-                return Outcome::Deferred;
-            }
-            let Some(replay) =
-                open_committed(&self.volume, order.cluster, shard, to, &self.activity.meter)
-            else {
-                return Outcome::Lacking;
-            };
-            let (mut batch, mut chunks) = (Batch::default(), Vec::new());
-            let is_whole = replay.run(&mut |payload| {
-                batch.push(Payload::new(payload.to_vec()));
-                chunks.extend(batch.take_if_full().map(|it| objects.add(&it)));
-                objects.check().map_err(|error| error.to_string())
-            });
-            chunks.extend(batch.take().map(|it| objects.add(&it)));
-            let snapshot = Snapshot { shard, position: to, chunks };
-            if is_whole { Outcome::Snapshot(snapshot) } else { Outcome::Lacking }
+fn store_snapshots(finder: &BlockFinder, spans: &[Span], objects: &mut Objects) -> Vec<Outcome> {
+    let began = Instant::now();
+    let store = |&Span { shard, to, .. }: &Span| {
+        if began.elapsed() > SNAPSHOTS_WITHIN {
+            return Outcome::Deferred;
+        }
+        let Some((replay, blocks)) = finder.open_whole(shard, to) else { return Outcome::Lacking };
+        let (mut batch, mut chunks) = (Batch::default(), Vec::new());
+        let mut add = |payload| {
+            batch.push(payload);
+            chunks.extend(batch.take_if_full().map(|it| objects.add(&it)));
+            objects.check().map_err(|error| error.to_string())
         };
-        order.spans.iter().map(store).collect()
-    }
+        let is_whole = replay.run(&mut |payload| add(Payload::new(payload.to_vec())))
+            && blocks.into_iter().try_for_each(add).is_ok();
+        chunks.extend(batch.take().map(|it| objects.add(&it)));
+        let snapshot = Snapshot { shard, position: to, chunks };
+        if is_whole { Outcome::Snapshot(snapshot) } else { Outcome::Lacking }
+    };
+    spans.iter().map(store).collect()
 }
 
 fn store_runs(finder: &mut BlockFinder, span: Span, objects: &mut Objects) -> Outcome {
