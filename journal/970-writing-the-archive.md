@@ -45,6 +45,13 @@ one more upload of all the data when a single shard is given up.
 - **A drain did not wait.** With one copy, the new copy begins with a snapshot, so switching the old node off at once lost the last second.
 - **A lost object went unnoticed** until the next snapshot, up to six hours. Each minute the leader now looks for the objects of 600 needed
   entries. It reads none, so damage inside one is still found only by `restore --check`.
+- **Each snapshot read the node's shared logs again.** With 4,096 shards under load on ext4, an archive began at about ten shards a second. They are now
+  read once for an order, and the same cluster ends a gap in 12 s.
+- **Snapshots were ordered by shard,** so with a short `archive_keep` the last shards never got their turn. The oldest wish now goes first.
+- **A free number was taken for the end of the index.** A reader renamed the directory away for 4 s, as an unmount would. The leader wrote into the bare
+  mount point, passed a promoted standby's mark, and went on serving. An append now needs the claim, and the very entry before it. A leader that *starts*
+  on a bare mount point cannot tell it from a new URL, and begins an archive there until the real one is back.
+- **An archive could begin in a backup's directory,** and `restore` then took its empty index. That URL is now refused.
 - **Giving up a shard raises no version,** so "announced" could not be told by progress alone. The sampler looks at its epoch.
 
 ## Switchover
@@ -52,15 +59,47 @@ one more upload of all the data when a single shard is given up.
 It closes the old cluster as a restore does, under an id of a reserved form, so no stored format changed. The leader records another
 reserved id when it sees the mark, and nothing reopens that.
 
+The first `--undo` looked for a mark and then reopened. A reader ran it while a switchover waited for a dead follower: both succeeded, and 188 durable
+writes were lost. The two now meet in the index, as `node/backup/switchover.rs` describes.
+
+With the main job's mix at 500,000 operations a second, from 128 shards to 200, the service was closed for 0.49, 0.71 and 0.61 s: from the last
+`INCR` answered to the first `GET` on the standby. That was on a busy machine, with three workers on each side and the archive in memory.
+
+## Figures
+
+    TMPDIR=/dev/shm python3 scripts/performance archive
+
+The main job at f0b7ac59, with two copies on four nodes and followers, on a 32-vCPU EPYC that also runs the generator. The files and the archive are in
+memory. The sides took turns, and each figure is from 8 s.
+
+| | Without | With |
+| --- | --- | --- |
+| Processor-seconds that the host withheld | 67, 2.3, 2.5 | 31, 2.5, 2.9 |
+| Peak, M/s | 6.47, 8.56, 8.40 | 7.41, 8.28, 8.00 |
+| Reply p50 at 6M/s, ms | 0.60, 0.42, 0.45 | 0.51, 0.47, 0.44 |
+| Reply p99 | 9.2, 1.3, 1.6 | 2.8, 3.0, 1.9 |
+| Commit p99 | 70, 44, 53 | 56, 59, 57 |
+| Lag at 6M/s, median and most, s | | 0.8 and 1.4 or less |
+| Stored at 6M/s, MB/s | | 184, 182, 182 |
+| Objects and entries written a second | | 8.9, 8.8, 8.8 |
+| Cores of all four archivers at 6M/s, and at the peak | | 0.33 and 0.59 |
+
+In the two quiet pairs the peak is 3% and 5% lower, within the goal of 10%. **Reply p99 was higher in both,** by 1.7 and 0.3 ms, where the goal was no cost. Two
+pairs cannot tell that from noise, and it was not traced. The archivers do each second's work in one burst, on a machine with no idle core.
+
+The runs were too short for a snapshot, which adds about a seventh. So a day of the main job is about 18 TB in 800,000 writes. The leader also
+reads two small objects for each entry, and 600 entries a minute.
+
 ## Tests changed
 
 `every_metric_in_the_alert_rules_is_exported` now gives its cluster an archive, since the lag is exported only with one.
 
 ## What is left, in order of worth
 
-1. The simulator does not run the writer. Its own model has made-up nodes, and the fault runner covers real ones.
-2. Cuts that wait for an absent store are in the leader's memory. If the leader changes meanwhile, those seconds become one step.
-3. The log is stored as it is, with its receipts, and is not compressed.
-4. An idle shard's snapshot is uploaded again four times in `archive_keep`, and could be listed again instead.
-5. A switchover reads the shards one after another, which is a round trip for each.
-6. Nothing was measured on Amazon's S3, on real disks, or beyond one machine. At 8,192 busy shards an entry would be about 0.6 MB.
+1. Trace the cost in reply p99, and try spreading an order's reading over its second.
+2. The simulator does not run the writer. Its own model has made-up nodes, and the fault runner covers real ones.
+3. Cuts that wait for an absent store are in the leader's memory. If the leader changes meanwhile, those seconds become one step.
+4. The log is stored as it is, with its receipts, and is not compressed.
+5. An idle shard's snapshot is uploaded again four times in `archive_keep`, and could be listed again instead.
+6. A switchover reads the shards one after another, which is a round trip for each.
+7. Nothing was measured on Amazon's S3, on real disks, or beyond one machine. At 8,192 busy shards an entry would be about 0.6 MB.

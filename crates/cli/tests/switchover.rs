@@ -101,6 +101,27 @@ fn an_interrupted_switchover_is_undone_with_no_gap_or_is_run_again() {
 }
 
 #[test]
+fn a_switchover_that_is_still_running_adds_no_mark_after_an_undo() {
+    let pair = Pair::start("--workers 1");
+    let archiver = pair.old.status().pids("archiver")[0];
+    signal(archiver, Signal::STOP);
+    pair.old.connect().count(SHARDS);
+    let mut switchover = Running::spawn(pair.old.command(&pair.switchover()));
+    pair.wait_until_old_says("for a switchover");
+    // It now gets as far as waiting for the follower.
+    signal(pair.follower.pid(), Signal::STOP);
+    signal(archiver, Signal::CONT);
+    let first = wait_for("a cut", || pair.old.status().0["archive"]["cut"].as_u64());
+    eventually("more cuts", || pair.old.status().0["archive"]["cut"].as_u64() > Some(first + 1));
+    signal(switchover.pid(), Signal::STOP);
+    assert!(run(&pair.old, "switchover --undo").unwrap().contains("open again"));
+    [pair.follower.pid(), switchover.pid()].into_iter().for_each(|it| signal(it, Signal::CONT));
+    assert!(!switchover.wait_for_exit().success());
+    assert_eq!(pair.old.connect().count(SHARDS), [2; SHARDS]);
+    assert!(pair.standby.status().0["problems"].to_string().contains("closed to clients"));
+}
+
+#[test]
 fn a_promotion_closes_the_old_cluster_and_a_standby_that_lags_closes_nothing() {
     let pair = Pair::start("--workers 1");
     signal(pair.follower.pid(), Signal::STOP);

@@ -96,16 +96,35 @@ impl Index {
     }
 
     /// Makes the mark of the standby `by` the last entry, unless another's is. It may be repeated.
-    /// Returns the last cut.
-    pub fn promote(&self, by: ClusterId) -> Result<CutLabel> {
+    /// Returns the last cut. `allow` is asked after each number is chosen, so once it refuses, no
+    /// mark can get past a [`fence`](Self::fence).
+    pub fn promote<E: From<ArchiveError>>(
+        &self,
+        by: ClusterId,
+        mut allow: impl FnMut() -> std::result::Result<(), E>,
+    ) -> std::result::Result<CutLabel, E> {
         let mut last = self.end()?;
         while !matches!(last.body, Body::Promoted { .. }) {
+            allow()?;
             let mark = Entry { number: last.number + 1, body: Body::Promoted { by }, ..last };
             last = if self.append(&mark)? { mark } else { self.require(mark.number)? };
         }
         if last.body != (Body::Promoted { by }) {
-            return Err(ArchiveError::PromotedOther);
+            return Err(ArchiveError::PromotedOther.into());
         }
-        self.last_cut()
+        Ok(self.last_cut()?)
+    }
+
+    /// Sees to it that the next number is taken, if only by the last entry said again with no changes.
+    /// Says whether the index is then without a mark.
+    pub fn fence(&self) -> Result<bool> {
+        let mut next = self.end()?;
+        next.number += 1;
+        match &mut next.body {
+            Body::Promoted { .. } => return Ok(false),
+            Body::Cut(cut) => (cut.runs, cut.snapshots) = Default::default(),
+            Body::Gap { .. } => {}
+        }
+        Ok(self.append(&next)? || !matches!(self.require(next.number)?.body, Body::Promoted { .. }))
     }
 }

@@ -201,17 +201,23 @@ impl Indexer {
             && self.tip.cut.is_some_and(|(number, _)| number == self.tip.number)
         {
             self.expiry = (self.period(), true);
-            let (cluster, newest, keep) = (cluster.id(), self.tip.number, self.keep);
-            return Some(Request::Expire { cluster, newest, unchecked: self.unchecked, keep });
+            let (newest, keep) = (self.tip.number, self.keep);
+            return Some(Request::Expire { newest, unchecked: self.unchecked, keep });
         }
         let free_at = self.ask_at.filter(|at| now >= *at)?;
         let request = match self.phase {
-            Phase::Opening | Phase::Refused { .. } => Request::Open(cluster.id()),
+            Phase::Opening | Phase::Refused { .. } => {
+                Request::Open { cluster: cluster.id(), was_claimed: self.tip.number > 0 }
+            }
             _ => {
                 self.appending = self.appending.take().or_else(|| self.next_entry(cluster.id()));
                 let look =
                     (now - free_at >= LOOK_AFTER).then_some(Request::Look(self.tip.number + 1));
-                self.appending.clone().map(Request::Append).or(look)?
+                let append = |entry: Entry| {
+                    let is_continued = entry.cut().is_some() && entry.number > 1;
+                    Request::Append(entry, is_continued.then_some(self.tip.time))
+                };
+                self.appending.clone().map(append).or(look)?
             }
         };
         self.ask_at = None;
@@ -276,12 +282,13 @@ impl Indexer {
         };
         let Found::Ours { last, mut entries } = found else {
             self.tip = Tip::default();
-            return self.enter(refuse("the URL holds another cluster's archive"));
+            return self.enter(refuse("the URL holds a backup, or another cluster's archive"));
         };
         let is_promoted = entries.iter().any(|it| matches!(it.body, Body::Promoted { .. }));
         let is_gap = |it: &Entry| it.number == last && matches!(it.body, Body::Gap { .. });
         let is_closed = last == 0 || entries.iter().any(is_gap);
         let time = entries.iter().map(|it| it.time).max().unwrap_or(self.began);
+        let has_shrunk = last < self.tip.number;
         self.tip = Tip { number: last, time, is_promoted, ..Tip::default() };
         let cut = entries.pop().and_then(|entry| {
             let Body::Cut(cut) = entry.body else { return None };
@@ -297,8 +304,10 @@ impl Indexer {
                 refuse("the archive has commits that this cluster lacks, as after a rewind")
             }
             _ if is_closed => Phase::Starting(None),
-            Some((number, cut)) if number == last => Phase::Running(Chain::after(cut)),
-            _ => Phase::Broken("the last entry of the index was damaged".into()),
+            Some((number, cut)) if number == last && !has_shrunk => {
+                Phase::Running(Chain::after(cut))
+            }
+            _ => Phase::Broken("the end of the index was lost or damaged".into()),
         };
         self.enter(phase);
     }

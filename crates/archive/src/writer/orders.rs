@@ -59,6 +59,8 @@ struct Need {
     /// For a snapshot, the number of the first entry that could list runs after it.
     since: u64,
     is_ordered: bool,
+    /// The id of the last order before it was wanted. A long order gets to the oldest needs first.
+    wanted_after: u64,
     /// Since every node was last tried.
     tried: Vec<NodeId>,
     retry_at: Time,
@@ -89,9 +91,9 @@ pub struct Orders {
 }
 
 impl Need {
-    fn new(span: Span) -> Need {
+    fn new(span: Span, wanted_after: u64) -> Need {
         let (since, is_ordered, tried, retry_at, lacking) = Default::default();
-        Need { span, since, is_ordered, tried, retry_at, lacking }
+        Need { span, since, is_ordered, wanted_after, tried, retry_at, lacking }
     }
 
     fn note_lacking(&mut self, now: Time, node: NodeId) {
@@ -101,12 +103,13 @@ impl Need {
 
 impl Orders {
     pub fn want_runs(&mut self, cut: Serial, span: Span) {
-        self.needs.insert((Some(cut), span.shard), Need::new(span));
+        self.needs.insert((Some(cut), span.shard), Need::new(span, self.last_id));
     }
 
     /// It replaces an earlier wish that has not been ordered, since copies keep only recent snapshots.
     pub fn want_snapshot(&mut self, span: Span, since: u64) {
-        let need = self.needs.entry((None, span.shard)).or_insert_with(|| Need::new(span));
+        let need =
+            self.needs.entry((None, span.shard)).or_insert_with(|| Need::new(span, self.last_id));
         if !need.is_ordered {
             (need.span, need.since) = (span, since);
         }
@@ -223,7 +226,9 @@ impl Orders {
     pub fn poll(&mut self, now: Time, cluster: &impl Cluster, period: u32) -> Vec<(NodeId, Order)> {
         let mut batches = BTreeMap::<_, (Vec<Key>, Vec<Span>)>::new();
         let is_due = |(_, it): &(&Key, &mut Need)| !it.is_ordered && now >= it.retry_at;
-        for (&key, need) in self.needs.iter_mut().filter(is_due) {
+        let mut due = Vec::from_iter(self.needs.iter_mut().filter(is_due));
+        due.sort_by_key(|(_, it)| it.wanted_after);
+        for (&key, need) in due {
             let task = if key.0.is_some() { Task::Runs } else { Task::Snapshots };
             match candidates(&self.nodes, cluster, key.1).find(|it| !need.tried.contains(it)) {
                 Some(node) if self.nodes[&node].orders.contains_key(&task) => {}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_dpr::ClusterId;
+use tidemark_dpr::{ClusterId, WallTime};
 
 use crate::error::Result;
 use crate::{ArchiveError, ArchivedCut, Body, Bucket, Entry, Index, ObjectId};
@@ -18,19 +18,16 @@ const CHECKED_ENTRIES: u64 = 600;
 
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// Reads the end of the index, and claims the URL if it is free.
-    Open(ClusterId),
-    Append(Entry),
+    /// Reads the end of the index, and claims the URL if it is free. But one that `was_claimed` and is free
+    /// again is more likely a directory that has been unmounted.
+    Open { cluster: ClusterId, was_claimed: bool },
+    /// With the time of the entry that it follows, unless it may follow any.
+    Append(Entry, Option<WallTime>),
     /// Asks whether another has taken this number, while there is nothing to append.
     Look(u64),
     /// Deletes what no cut within `keep` of the entry numbered `newest` needs. First it checks that
     /// some of what that one needs is still there, going on from the entry `unchecked`.
-    Expire {
-        cluster: ClusterId,
-        newest: u64,
-        unchecked: u64,
-        keep: Duration,
-    },
+    Expire { newest: u64, unchecked: u64, keep: Duration },
 }
 
 #[derive(Debug)]
@@ -58,18 +55,21 @@ impl Request {
     pub fn run(self, index: Result<Index>) -> Reply {
         let words = |error: ArchiveError| error.to_string();
         match self {
-            Request::Open(id) => Reply::Opened(index.and_then(|it| open(&it, id)).map_err(words)),
-            Request::Append(entry) => {
-                Reply::Appended(index.and_then(|it| it.append(&entry)).map_err(words))
+            Request::Open { cluster, was_claimed } => {
+                Reply::Opened(index.and_then(|it| open(&it, cluster, was_claimed)).map_err(words))
+            }
+            Request::Append(entry, after) => {
+                Reply::Appended(index.and_then(|it| append(&it, &entry, after)).map_err(words))
             }
             Request::Look(number) => {
                 let is_taken = |it: Index| Ok(readable(&it, number)?.is_some());
                 Reply::Looked(index.and_then(is_taken).map_err(words))
             }
-            Request::Expire { cluster, newest, unchecked, keep } => {
+            Request::Expire { newest, unchecked, keep } => {
                 let outcome = index.and_then(|index| {
+                    require_claim(index.bucket())?;
                     let Some(newest) = readable(&index, newest)? else { return Ok(None) };
-                    let next = check(&index, cluster, &newest, unchecked)?;
+                    let next = check(&index, &newest, unchecked)?;
                     next.map_or(Ok(()), |_| expire(&index, &newest, keep)).map(|()| next)
                 });
                 let warn = |error: &_| tracing::warn!("cannot delete the archive's past: {error}");
@@ -83,11 +83,36 @@ pub(super) fn is_claimed_by(bucket: &Bucket, cluster: ClusterId) -> Result<bool>
     Ok(bucket.get(CLAIM)?.is_some_and(|it| it == cluster.to_string()))
 }
 
+/// A backup's files would be hidden by an index beside them.
 fn claim(bucket: &Bucket, cluster: ClusterId) -> Result<bool> {
-    Ok(is_claimed_by(bucket, cluster)? || bucket.put_new(CLAIM, cluster.to_string().into())?)
+    let has_backup =
+        || bucket.list("").map(|all| all.iter().any(|it| it.name.starts_with("shard-")));
+    Ok(is_claimed_by(bucket, cluster)?
+        || (!has_backup()? && bucket.put_new(CLAIM, cluster.to_string().into())?))
 }
 
-fn open(index: &Index, cluster: ClusterId) -> Result<Found> {
+fn require_claim(bucket: &Bucket) -> Result<()> {
+    let why =
+        "the archive is gone; mount it again, or restart the leader to begin a new one".into();
+    bucket.get(CLAIM)?.map(drop).ok_or(ArchiveError::Store { place: bucket.url().to_string(), why })
+}
+
+/// A free number is not enough, since the store may have been swapped for another. A mark or a hole
+/// before that number would then go unseen.
+fn append(index: &Index, entry: &Entry, after: Option<WallTime>) -> Result<bool> {
+    require_claim(index.bucket())?;
+    let is_expected = |it: Entry| {
+        (it.cluster, Some(it.time)) == (entry.cluster, after)
+            && !matches!(it.body, Body::Promoted { .. })
+    };
+    let follows = after.is_none() || readable(index, entry.number - 1)?.is_some_and(is_expected);
+    Ok(follows && index.append(entry)?)
+}
+
+fn open(index: &Index, cluster: ClusterId, was_claimed: bool) -> Result<Found> {
+    if was_claimed {
+        require_claim(index.bucket())?;
+    }
     let (last, mut entries) = (index.last()?.unwrap_or(0), Vec::new());
     for number in (last.saturating_sub(MAX_LOOK_BACK) + 1..=last).rev() {
         entries.extend(readable(index, number)?);
@@ -110,7 +135,7 @@ fn readable(index: &Index, number: u64) -> Result<Option<Entry>> {
 
 /// Looks for some of the entries that `newest` needs, and for the objects that they name. It reads
 /// no object. Gives the number to go on from, or `None` if one is gone or cut short.
-fn check(index: &Index, cluster: ClusterId, newest: &Entry, unchecked: u64) -> Result<Option<u64>> {
+fn check(index: &Index, newest: &Entry, unchecked: u64) -> Result<Option<u64>> {
     let since = newest.cut().map_or(newest.number, |it| it.since).min(newest.number);
     let first = if (since..=newest.number).contains(&unchecked) { unchecked } else { since };
     let (end, mut sizes) = ((first + CHECKED_ENTRIES).min(newest.number + 1), BTreeMap::new());
@@ -133,7 +158,7 @@ fn check(index: &Index, cluster: ClusterId, newest: &Entry, unchecked: u64) -> R
             }
         }
     }
-    Ok((claim(index.bucket(), cluster)? && sizes.is_empty()).then_some(end))
+    Ok(sizes.is_empty().then_some(end))
 }
 
 /// Entries go before the objects that they name. If it is interrupted, the next call does the rest.

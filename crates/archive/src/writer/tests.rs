@@ -232,7 +232,7 @@ impl World {
             return request.run(Err(away()));
         }
         let reply = request.clone().run(Ok(self.index.clone()));
-        if let (Request::Append(entry), Reply::Appended(Ok(true))) = (&request, &reply)
+        if let (Request::Append(entry, _), Reply::Appended(Ok(true))) = (&request, &reply)
             && entry.number > self.entries.len() as u64
         {
             self.entries.push(entry.clone());
@@ -402,7 +402,7 @@ fn the_seconds_for_which_the_store_was_away_are_all_listed() {
 
 #[test]
 fn an_archive_that_has_lost_an_entry_or_an_object_starts_again() {
-    let entry = |world: &World| world.index.delete(14..15);
+    let entry = |world: &World| world.index.delete(12..13);
     let object = |world: &World| {
         let run = world.entries.last().unwrap().cut().unwrap().runs[0];
         world.index.bucket().delete([run.extent.object.to_string()])
@@ -441,4 +441,43 @@ fn the_model_notices_a_file_that_is_released_one_cut_early() {
         world.gaps() > 0
     };
     assert!((0..100).any(has_gap));
+}
+
+#[test]
+fn a_directory_that_is_unmounted_gets_nothing_and_its_mark_is_seen_afterwards() {
+    let mut world = World::new(0);
+    world.run(5, |_| {});
+    let real = std::mem::replace(&mut world.index, World::new(1).index);
+    world.run(15, |_| {});
+    assert!(
+        world.index.last().unwrap().is_none() && world.index.bucket().list("").unwrap().is_empty()
+    );
+    real.promote(ClusterId(2), || Ok::<_, crate::ArchiveError>(())).unwrap();
+    world.index = real;
+    world.run(3, |_| {});
+    assert!(world.leaders[0].indexer.is_promoted());
+}
+
+#[test]
+fn a_mark_that_was_allowed_before_a_fence_does_not_get_past_it() {
+    let mut world = World::new(0);
+    world.run(5, |_| {});
+    let mut is_undone = false;
+    let allow = || match std::mem::replace(&mut is_undone, true) {
+        true => Err(crate::ArchiveError::PromotedOther),
+        false => world.index.fence().map(|is_unmarked| assert!(is_unmarked)),
+    };
+    assert!(world.index.promote(ClusterId(2), allow).is_err());
+    world.entries.push(world.index.end().unwrap());
+    world.settle();
+    assert_eq!(world.gaps(), 0);
+}
+
+#[test]
+fn a_url_that_holds_a_backup_is_refused() {
+    let mut world = World::new(0);
+    world.index.bucket().put("shard-0", "keys".into()).unwrap();
+    world.run(5, |_| {});
+    assert!(world.entries.is_empty());
+    assert!(world.leaders[0].indexer.status(world.now().1).problem.unwrap().contains("a backup"));
 }

@@ -64,7 +64,7 @@ pub fn restore(cx: &mut Context, id: RestoreId, step: RestoreStep) -> Result<(),
     let current = cx.view.restore.as_ref();
     let next = match (step, current) {
         (_, Some(it)) if it.id == RestoreId::REPLACED => return Err(OrderError::Replaced),
-        (_, Some(it)) if it.id.is_of_switchover() && it.id != id => {
+        (_, Some(it)) if it.id.is_of_switchover() && !id.is_of_switchover() => {
             return Err(OrderError::SwitchingOver);
         }
         // Either would open the cluster on what the other has half written.
@@ -81,6 +81,8 @@ pub fn restore(cx: &mut Context, id: RestoreId, step: RestoreStep) -> Result<(),
         (RestoreStep::Close, Some(it)) => Restore { id, ..it.clone() },
         (RestoreStep::Close, None) => Restore { id, is_filling: false, shards: Vec::new() },
         (RestoreStep::Open, _) if cx.view.restored == Some(id) => return Ok(()),
+        // A switchover fills nothing, and only asks whether it still has the cluster.
+        (RestoreStep::Fill, Some(it)) if it.id == id && id.is_of_switchover() => return Ok(()),
         (RestoreStep::Fill, Some(it)) if it.id == id => Restore { is_filling: true, ..it.clone() },
         (RestoreStep::Open, Some(it)) if it.id == id => {
             cx.decide(Change::Restored(id));

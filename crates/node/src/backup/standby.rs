@@ -223,12 +223,21 @@ impl<'a> Standby<'a> {
 
     /// Ends the archive, and returns its last cut once the cluster is open with that. It may be repeated.
     /// `progress` hears only of a restore that it has to do itself.
-    pub fn promote(mut self, progress: impl FnMut(usize, usize)) -> Result<CutLabel, BackupError> {
+    pub fn promote(self, progress: impl FnMut(usize, usize)) -> Result<CutLabel, BackupError> {
+        self.promote_if(|| Ok(()), progress)
+    }
+
+    /// The same, but `allow` is asked just before each try at the mark.
+    pub(super) fn promote_if(
+        mut self,
+        allow: impl FnMut() -> Result<(), BackupError>,
+        progress: impl FnMut(usize, usize),
+    ) -> Result<CutLabel, BackupError> {
         let may_be_followed = match self.index.end()?.body {
             Body::Promoted { .. } => true,
             _ => self.require_loadable()?,
         };
-        let last = self.index.promote(self.own)?;
+        let last = self.index.promote(self.own, allow)?;
         while may_be_followed && self.followed_cut().is_some() {}
         let is_open =
             |it: &Self| Target::connect(it.cluster, None).map(|mut it| it.restore().is_none());

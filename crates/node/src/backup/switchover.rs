@@ -6,6 +6,10 @@
 //!
 //! Nothing but the closing and the mark is recorded, so after an interruption every step is repeated.
 //! The old cluster's leader sees the mark, and closes it for good.
+//!
+//! An undo may meet a switchover that is still running. So it first closes the cluster under an id of
+//! its own, and then takes the index's next number. The switchover chooses its mark's number before it
+//! asks the leader whether its id still stands, so either the mark or the reopening happens, and not both.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -17,6 +21,7 @@ use super::shards::status;
 use super::target::{Stop, Target};
 use super::{BackupError, Standby};
 use crate::Cluster;
+use crate::admin::Admin;
 
 /// The old cluster is not closed while its archive, or the standby, is so many seconds behind.
 const MAX_LAG_S: u64 = 5;
@@ -35,28 +40,27 @@ pub fn switch_over(
     if standby.source != visitor.cluster() {
         return Err(BackupError::OtherArchive);
     }
+    let id = RestoreId::of_switchover(rand::random());
     if !has_mark(&index)? {
-        let id = match visitor.restore() {
-            Some(closed) if closed.id.is_of_switchover() => closed.id,
+        match visitor.restore() {
+            Some(closed) if closed.id.is_of_switchover() => {}
             Some(_) => return Err(BackupError::Restoring),
             None => {
                 say("checking that the standby keeps up");
                 require_small_lag(old, &mut standby)?;
-                RestoreId::of_switchover(rand::random())
             }
-        };
-        let interrupted = |why: String| BackupError::SwitchoverStopped(why);
-        say("closing the old cluster");
-        let mut target = Target::connect(old, Some(id))?;
-        let progress = close(&mut target).map_err(|stop| interrupted(stop.to_string()))?;
-        say("archiving its last commits");
-        wait_for_cut(old, &index, progress).map_err(|error| interrupted(error.to_string()))?;
-        if Target::connect(old, None)?.restore().is_none() {
-            return Err(interrupted("somebody has reopened the old cluster".into()));
         }
+        say("closing the old cluster");
+        let progress = close(&mut Target::connect(old, Some(id))?).map_err(stopped)?;
+        say("archiving its last commits");
+        wait_for_cut(old, &index, progress).map_err(stopped)?;
     }
+    // The leader refuses this once an undo, or another switchover, has taken the cluster over.
+    let is_still_closed = || Admin::new(old).restore(id, RestoreStep::Fill).map_err(stopped);
     say("promoting the standby");
-    match standby.promote(|done, shards| say(&format!("restoring {done}/{shards} shards"))) {
+    match standby.promote_if(is_still_closed, |done, shards| {
+        say(&format!("restoring {done}/{shards} shards"))
+    }) {
         Err(BackupError::NotPromoted(why)) => Err(BackupError::SwitchoverStopped(why)),
         other => other,
     }
@@ -64,20 +68,27 @@ pub fn switch_over(
 
 /// Reopens a cluster that a switchover has closed. Says whether it was closed.
 pub fn undo_switchover(old: &Cluster) -> Result<bool, BackupError> {
-    if let Some(url) = &old.config.archive
-        && has_mark(&Index::new(Bucket::open(url)?))?
+    let mut visitor = Target::connect(old, None)?;
+    let index = old.config.archive.as_ref().map(Bucket::open).transpose()?.map(Index::new);
+    match visitor.restore().map(|it| it.id) {
+        Some(RestoreId::REPLACED) => return Err(BackupError::Promoted),
+        Some(id) if id.is_of_switchover() => {}
+        Some(_) => return Err(BackupError::Restoring),
+        None => return Ok(false),
+    }
+    let mut target = Target::connect(old, Some(RestoreId::of_switchover(rand::random())))?;
+    target.step(RestoreStep::Close).map_err(stopped)?;
+    if let Some(index) = index
+        && index.end()?.cluster == visitor.cluster()
+        && !index.fence()?
     {
         return Err(BackupError::Promoted);
     }
-    let Some(closed) = Target::connect(old, None)?.restore() else { return Ok(false) };
-    match closed.id {
-        RestoreId::REPLACED => Err(BackupError::Promoted),
-        id if id.is_of_switchover() => {
-            let opened = Target::connect(old, Some(id))?.step(RestoreStep::Open);
-            opened.map(|()| true).map_err(|stop| BackupError::SwitchoverStopped(stop.to_string()))
-        }
-        _ => Err(BackupError::Restoring),
-    }
+    target.step(RestoreStep::Open).map(|()| true).map_err(stopped)
+}
+
+fn stopped(why: impl ToString) -> BackupError {
+    BackupError::SwitchoverStopped(why.to_string())
 }
 
 fn has_mark(index: &Index) -> Result<bool, BackupError> {
