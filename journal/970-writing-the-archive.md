@@ -85,7 +85,8 @@ memory. The sides took turns, and each figure is from 8 s.
 | Cores of all four archivers at 6M/s, and at the peak | | 0.33 and 0.59 |
 
 In the two quiet pairs the peak is 3% and 5% lower, within the goal of 10%. **Reply p99 was higher in both,** by 1.7 and 0.3 ms, where the goal was no cost. Two
-pairs cannot tell that from noise, and it was not traced. The archivers do each second's work in one burst, on a machine with no idle core.
+pairs cannot tell that from noise, and it was not traced. The archivers do each second's work in one burst, on a machine with no idle core. The script also ran `tidemark status`
+four times a second only on the side with an archive. It now does so on both, and has not been run again on a quiet machine.
 
 The runs were too short for a snapshot, which adds about a seventh. So a day of the main job is about 18 TB in 800,000 writes. The leader also
 reads two small objects for each entry, and 600 entries a minute.

@@ -11,7 +11,7 @@ POLL_S = 0.25
 
 
 def watch(cluster: Any, directory: Path, seconds: float) -> str:
-    """Reads the lag for so long, and says what was stored meanwhile."""
+    """Reads the lag for so long, and says what was stored meanwhile. It costs a little, so both sides get it."""
     archivers = [process["pid"] for process in cluster.status()["processes"] if process["role"] == "archiver"]
 
     def totals() -> list[float]:
@@ -21,7 +21,7 @@ def watch(cluster: Any, directory: Path, seconds: float) -> str:
 
     before, lags = totals(), []
     while time.monotonic() < before[0] + seconds:
-        lags.append(cluster.status()["archive"]["lag_ms"] / 1000)
+        lags.append((cluster.status()["archive"] or {"lag_ms": 0})["lag_ms"] / 1000)
         time.sleep(POLL_S)
     span, megabytes, writes, cores = (after - it for after, it in zip(totals(), before, strict=True))
     return (
@@ -30,24 +30,23 @@ def watch(cluster: Any, directory: Path, seconds: float) -> str:
     )
 
 
-def measure(cluster: Any, directory: Path | None, rate: float, seconds: float) -> None:
+def measure(cluster: Any, directory: Path, side: str, rate: float, seconds: float) -> None:
     notes: list[str] = []
 
     def meanwhile(_: float) -> None:
-        if directory:
-            notes.append(watch(cluster, directory, seconds))
+        notes.append(watch(cluster, directory, seconds))
 
     report = rig.bench(cluster, rate=rate * rates.MILLION, seconds=seconds, meanwhile=meanwhile)
-    rates.show(f"{'with' if directory else 'without'} {rates.offered(rate)}", report)
-    for note in notes:
-        print(note)
+    rates.show(f"{side} {rates.offered(rate)}", report)
+    if side == "with":
+        print(*notes)
 
 
 def archive(seconds: float = 8, *sides: str) -> None:
     """[SECONDS SIDE…]  the main job `without` and `with` an archive in a directory; lags print as median/most"""
     for side in sides or ("without", "with"):
         with rig.scratch() as work:
-            directory = Path(work) if side == "with" else None
-            with rig.tidemark(*rig.shape(2), *(["--archive", directory] if directory else [])) as cluster:
+            flags = ["--archive", work] if side == "with" else []
+            with rig.tidemark(*rig.shape(2), *flags) as cluster:
                 for rate in (6, 0):
-                    measure(cluster, directory, rate, seconds)
+                    measure(cluster, Path(work), side, rate, seconds)
