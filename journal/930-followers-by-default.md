@@ -9,7 +9,7 @@
 8597557f counts each step's processor time by its kind. At 6M/s, **applying blocks takes 1.7 cores**, or 0.28 µs an operation. First reads took another 0.6 to 1.2 cores, and migrations up to 0.3.
 First reads go one to a node, and were still under way four seconds after the players had been loaded. They were over by the next measurement, so 840 probably counted them as a lasting cost. It did not time the kinds apart, so the rest of its 4.6 is not explained.
 
-The command is `scripts/followers-cost.py BINARY off on NICE PAUSE` at that commit, three times in turn on a 32-core EPYC. The host withheld 224, 97 and 242 s of processor time, so the reply times say little. No answer was wrong.
+The command is `scripts/followers-cost.py BINARY off on NICE PAUSE` at that commit, three times in turn on a 32-core EPYC. That build lacked 18b800bd, which takes work off the same cores. The host withheld 224, 97 and 242 s of processor time, so the reply times say little. No answer was wrong.
 
 | Followers | Served of 6M/s | Reply p99, ms | Commit p99, ms | Peak, M/s | Resident, GB |
 | --- | --- | --- | --- | --- | --- |
@@ -20,7 +20,7 @@ The command is `scripts/followers-cost.py BINARY off on NICE PAUSE` at that comm
 
 | Option | Verdict |
 | --- | --- |
-| Replay by the places that prefetching has found | Kept, and in every row above. Searching again for keys and leaves was about an eighth of a follower's samples. Its gain was not timed apart |
+| Replay by the places that prefetching has found | Kept, and in every row above. Searching again for keys and leaves was up to a sixth of a follower's samples. Its gain was not timed apart |
 | A lower priority | No clear gain. A load would also wait for a step that had lost its core, and a process cannot take a priority back |
 | Pausing | It saves a core by leaving most shards with no warm follower, which is to say in just the case that they are for. 344d4f57 removes both trials |
 | Longer steps | At 1.5M/s, steps of 50, 250 and 1,000 ms took 0.42, 0.36 and 0.32 cores. A move needs short ones, so a second timer would save 0.25 cores of 32 |
@@ -53,7 +53,7 @@ A lost machine's rollback begins after 0.66 to 0.71 s, which is the lease and it
 
 Two faults showed in the traces.
 
-- A load waited for a follower's step that had begun just before it, up to 148 ms. A warm follower now takes no step once the view says that its shard is coming.
+- Loads began up to 148 ms after their shards were assigned, and each waits for a follower's step that is under way. A warm follower now takes none once the view says that its shard is coming. Four kills then took 253, 128, 139 and 156 ms, where two had taken 293 and 139 with no priority over other work.
 - While a killed worker's shards were on their way, its node looked emptier than it would be, so other nodes' shards were moved to it and then among the rest. Their reads waited up to 196 ms. Evening out now waits, and they waited 54 ms at most.
 
 ## Tests changed
