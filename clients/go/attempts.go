@@ -90,11 +90,14 @@ func (a *attempts) next() bool {
 	return true
 }
 
-// passOver leaves a gateway that has failed, for later calls too, unless the caller merely gave up.
+// passOver leaves a gateway that has failed, for later calls too. If the caller merely gave up, a PING decides that.
 func (a *attempts) passOver() {
-	following := (a.gateway + 1) % len(a.client.gateways)
+	client, failed, following := a.client, a.gateway, (a.gateway+1)%len(a.client.gateways)
+	leave := func() { client.preferred.CompareAndSwap(int32(failed), int32(following)) }
 	if a.ctx.Err() == nil {
-		a.client.preferred.CompareAndSwap(int32(a.gateway), int32(following))
+		leave()
+	} else {
+		client.gateways[failed].ifSilent(leave)
 	}
 	a.gateway = following
 }

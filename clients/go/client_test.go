@@ -212,6 +212,49 @@ func TestACancelledCallSaysWhetherItMayHaveRun(t *testing.T) {
 	expect(t, must(session.Do(background, "LLEN", "jobs")), int64(1))
 }
 
+// A muter drops all that is sent to one address, as a machine that has lost power does.
+type muter struct{ address atomic.Value }
+
+type mutedConn struct {
+	net.Conn
+	muter *muter
+}
+
+func (m *muter) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, network, address)
+	return mutedConn{socket, m}, err
+}
+
+func (c mutedConn) Write(data []byte) (int, error) {
+	if c.RemoteAddr().String() == c.muter.address.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestASilentServerIsLeftAlthoughItsOnlyCallerGivesUpFirst(t *testing.T) {
+	mute := new(muter)
+	client := connect(t, startCluster(t).URLs(cluster.Durable), Options{Dial: mute.dial})
+	giveUp := func(do func(context.Context, ...any) (any, error)) {
+		ctx, cancel := context.WithTimeout(background, suspectAfter)
+		defer cancel()
+		_, err := do(ctx, "INCR", "n")
+		errorOf[*InDoubtError](t, err)
+	}
+	session := must(client.Session(background))
+	cluster.Until(t, "a route", func() bool { must(session.Do(background, "GET", "n")); return session.worker != nil })
+	worker := session.worker
+	mute.address.Store(worker.server.address)
+	giveUp(session.Do)
+	cluster.Until(t, "the worker to be left", func() bool { return !worker.isReachable.Load() })
+
+	first := client.preferred.Load()
+	mute.address.Store(client.gateways[first].address)
+	giveUp(client.Do)
+	cluster.Until(t, "the gateway to be left", func() bool { return client.preferred.Load() != first })
+	expect(t, must(session.Resolve(background)), int64(1))
+}
+
 func TestAnActionThatPanicsLeavesItsSessionUsable(t *testing.T) {
 	session := must(connect(t, startCluster(t).URLs(cluster.Durable), Options{}).Session(background))
 	var kept *Action

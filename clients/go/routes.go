@@ -136,13 +136,18 @@ func (w *worker) send(ctx context.Context, l lane, r request) result {
 	switch code := got.code(); {
 	case got.fate == answered:
 		w.probes.reset()
-	case ctx.Err() != nil: // That says nothing of the worker.
+	case ctx.Err() != nil:
+		w.server.ifSilent(w.leave)
 	// One that is cut off from its cluster gives the last two for ever, and never MOVED.
 	case got.isSilence(), code == "BADTOKEN", code == "NOAUTH", code == "INDOUBT", code == "TRYAGAIN":
-		w.isReachable.Store(false)
-		w.probes.claim()
+		w.leave()
 	}
 	return got
+}
+
+func (w *worker) leave() {
+	w.isReachable.Store(false)
+	w.probes.claim()
 }
 
 // routes knows which worker has each slot. A route is only ever a shortcut: a worker that lacks the

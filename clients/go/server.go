@@ -59,7 +59,8 @@ type server struct {
 	// For the client's own questions.
 	aside *pipeline
 	// When it last answered a PING, which many blocked connections can share.
-	pongAt atomic.Pointer[time.Time]
+	pongAt      atomic.Pointer[time.Time]
+	isSuspected atomic.Bool
 }
 
 // send sends a request once.
@@ -142,6 +143,19 @@ func (s *server) isSilent() bool {
 	}
 	s.pongAt.Store(&now)
 	return false
+}
+
+// ifSilent asks in the background, for a caller that has given up. Callers whose contexts are all
+// shorter than that question would otherwise keep to a dead machine.
+func (s *server) ifSilent(leave func()) {
+	if s.isSuspected.CompareAndSwap(false, true) {
+		go func() {
+			defer s.isSuspected.Store(false)
+			if s.isSilent() {
+				leave()
+			}
+		}()
+	}
 }
 
 func (s *server) open(l lane) *pipeline {
