@@ -83,8 +83,11 @@ impl Conversation {
         let sightings = monitor.watcher.take(if has_room { MAX_LINES_PER_POLL } else { return });
         for sighting in sightings {
             let line = match &*sighting {
-                Sighting::Command { keys, .. }
-                    if self.identity.login().is_some_and(|it| !it.rights.may_see(keys)) =>
+                Sighting::Command { database, keys, .. }
+                    if self
+                        .identity
+                        .login()
+                        .is_some_and(|it| !it.rights.may_see(*database, keys)) =>
                 {
                     continue;
                 }
@@ -121,8 +124,8 @@ impl Conversation {
         if shown < command.args.len() {
             write_words(&mut line, &[REDACTED]);
         }
-        let sighting = Sighting::Command { line, keys: keys_of(command).unwrap_or_default() };
-        turn.shared.monitors.add(turn.now.time, sighting);
+        let (database, keys) = (self.database, keys_of(command).unwrap_or_default());
+        turn.shared.monitors.add(turn.now.time, Sighting::Command { line, database, keys });
     }
 }
 

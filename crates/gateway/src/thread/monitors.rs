@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use tidemark_command::Database;
 use tidemark_dpr::Time;
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -18,7 +19,7 @@ pub const MAX_WATCHERS: usize = 8;
 
 pub enum Sighting {
     /// `keys` are all that it names. With none, it may be about any key or channel.
-    Command { line: String, keys: Vec<Box<[u8]>> },
+    Command { line: String, database: Database, keys: Vec<Box<[u8]>> },
     /// Commands may be missing here.
     Gap,
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use tidemark_command::permit::Permit;
-use tidemark_command::{Command, Keys, SPECS, Topic, TopicKind, encode_command, glob};
+use tidemark_command::{Command, Database, Keys, SPECS, Topic, TopicKind, encode_command, glob};
 
 use super::calls::{Call, needs_no_login, subcommands};
 use super::rules::User;
@@ -193,8 +193,12 @@ impl Checker {
     }
 
     /// Whether `MONITOR` may show it a command that names these keys. One that names none may be about anything.
-    pub fn may_see(&self, keys: &[Box<[u8]>]) -> bool {
+    pub fn may_see(&self, database: Database, keys: &[Box<[u8]>]) -> bool {
+        let may_select = |number: String| {
+            self.user.may_run(Call { name: "select", subcommand: number.as_bytes(), spec: None })
+        };
         match keys {
+            _ if !database.is_sharded() && !may_select(database.to_string()) => false,
             [] => self.user.may_read_all_keys() && self.user.channel_patterns().any(|it| it == "*"),
             _ => {
                 let budget = Budget(Cell::new(MAX_MONITOR_STEPS));

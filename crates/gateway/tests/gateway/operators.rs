@@ -142,6 +142,16 @@ fn a_monitor_sees_only_the_keys_that_its_user_may_read_and_ends_with_the_right()
 }
 
 #[test]
+fn a_monitor_sees_no_database_that_its_user_may_not_select() {
+    let mut rig = Rig::new();
+    rig.set_user("oncall", "~* &* +@all -select +select|3");
+    let (id, watcher) = (rig.connect_to(Port::Fast), watcher(&mut rig, "AUTH oncall sesame"));
+    rig.send(id, "SET {a} 0; SELECT 3; SET {a} 3; SELECT 4; SET {a} 4; PING 4");
+    (0..6).for_each(|_| work(&mut rig));
+    assert_eq!(seen(&mut rig, watcher), ["SET {a} 0", "SELECT 3", "SET {a} 3"]);
+}
+
+#[test]
 fn a_monitor_is_bounded_and_says_where_it_leaves_commands_out() {
     let mut rig = Rig::new();
     let id = rig.connect_to(Port::Fast);
