@@ -761,6 +761,10 @@ fn large_key() -> String {
 
 /// Two nodes. Node 1 has been told to stop, but has a shard that is only in memory, over a full disk.
 fn not_stopping_yet() -> Option<(Fleet, SmallDisk, Vec<Running>)> {
+    not_stopping_after(|_, node| signal(node.pid(), Signal::TERM))
+}
+
+fn not_stopping_after(stop: impl Fn(&Fleet, &Running)) -> Option<(Fleet, SmallDisk, Vec<Running>)> {
     let fleet = configured("", 2);
     // The worker is paused for as long as the disk takes to fill.
     fleet.edit("[tuning]", "[tuning]\non_crash = 'rollback'");
@@ -780,7 +784,7 @@ fn not_stopping_yet() -> Option<(Fleet, SmallDisk, Vec<Running>)> {
     disk.fill();
     [worker, nodes[1].pid()].into_iter().for_each(|pid| signal(pid, Signal::CONT));
     fleet.wait_for_problem(".snap: No space");
-    signal(nodes[1].pid(), Signal::TERM);
+    stop(&fleet, &nodes[1]);
     wait_until_it_says(&nodes[1], "not stopping yet");
     Some((fleet, disk, nodes))
 }
@@ -790,6 +794,25 @@ fn a_node_that_is_not_stopping_yet_stops_at_a_second_signal() {
     let Some((_fleet, _disk, mut nodes)) = not_stopping_yet() else { return };
     wait_until_it_says(&nodes[1], "signal again to kill it");
     nodes[1].stop();
+}
+
+#[test]
+fn a_first_signal_kills_nothing_in_a_restart_that_is_not_stopping_yet() {
+    let order = |fleet: &Fleet, _: &Running| {
+        let said = Running::spawn(fleet.command("restart 1 --timeout 0")).refusal();
+        assert!(said.contains("was told to restart"), "{said}");
+    };
+    let Some((fleet, _disk, mut nodes)) = not_stopping_after(order) else { return };
+    wait_until_it_says(&nodes[1], "signal again to kill it");
+    signal(nodes[1].pid(), Signal::TERM);
+    // A signal to kill is heeded within a second.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(is_alive(nodes[1].pid()), "the only copy of a shard was killed");
+    let _drain = Running::spawn(fleet.command("drain 1"));
+    assert!(nodes[1].wait_for_exit().success());
+    nodes[1] = fleet.spawn(1);
+    fleet.wait_until_healthy();
+    assert_eq!(fleet.0.connect().call(&format!("STRLEN {}", large_key())), Ok(1 << 20));
 }
 
 #[test]

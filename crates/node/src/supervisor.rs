@@ -129,6 +129,8 @@ struct Supervisor {
     log_forwarder: LogForwarder,
     signals: Receiver<i32>,
     is_told_to_stop: bool,
+    /// Set from an order to restart until a signal. That one only cancels the start, since it takes two to kill.
+    is_restarting: bool,
     /// The workers that each node's heartbeat speaks for, since their memory is still being freed. No
     /// successor can have the port until then, and that takes seconds for tens of gigabytes.
     being_freed: BTreeMap<NodeId, Workers>,
@@ -177,6 +179,7 @@ pub fn supervise(
         log_forwarder,
         signals,
         is_told_to_stop: false,
+        is_restarting: false,
         being_freed,
     };
     let outcome = supervisor.run(&is_ready, &orders, &relauncher);
@@ -239,11 +242,12 @@ impl Supervisor {
         while !self.is_told_to_stop {
             if let Some(node) = orders.take() {
                 tracing::info!("node {node} restarts, as `tidemark restart` has asked");
+                self.is_restarting = true;
                 if !self.cluster.is_local {
                     return Ok(Ending::Restart);
                 }
                 self.restart_processes(node);
-                self.is_told_to_stop = relauncher.has_had_signal();
+                (self.is_restarting, self.is_told_to_stop) = (false, relauncher.has_had_signal());
                 continue;
             }
             self.tend();
@@ -293,8 +297,13 @@ impl Supervisor {
         let signal = self.signals.recv_timeout(until.saturating_duration_since(Instant::now()));
         // A terminal that closes may send SIGHUP twice, so it never counts as the signal to kill.
         let is_running = self.posts.iter().all(|post| post.start_at.is_some());
-        self.is_told_to_stop |=
+        let is_stop =
             matches!(signal, Ok(SIGINT | SIGTERM)) || (is_running && signal == Ok(SIGHUP));
+        if is_stop && std::mem::take(&mut self.is_restarting) {
+            tracing::warn!("it will stop and not start again; a second signal may kill it");
+        } else {
+            self.is_told_to_stop |= is_stop;
+        }
     }
 
     fn stop(&mut self, which: impl Fn(&Post) -> bool + Copy, is_orderly: bool) {
@@ -660,6 +669,7 @@ mod tests {
                 log_forwarder: LogForwarder::to_stderr(),
                 signals,
                 is_told_to_stop: true,
+                is_restarting: false,
                 being_freed: BTreeMap::new(),
             };
             // A signal is taken only while the supervisor waits, so the worker outlives its timeout.
