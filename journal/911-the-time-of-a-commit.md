@@ -6,7 +6,7 @@ On 183 at light load, with relays, those were 18, 55 and 115. So the leader's si
 ## Method
 
 The simulator's `commit_times.rs` has 128 machines with 256 shards, zones and mirrors. A packet waits up to 6 ms at each end, and each machine loses 7% of its time. One in twelve has 20 ms, and loses half.
-That gives 20 to 26 ms for half the reports, and 85 to 100 for all. Its store and witnesses are quicker than the real ones were, and processor time is free there. **None of the figures below is from real machines.**
+That gives 20 to 26 ms for half the reports, and 85 to 100 for all. Its store and witnesses are quicker than the real ones were, and processor time is free there. **None of the figures below is from real machines.** In [a later run](900-a-thousand-machines.md) on 500, a cut was announced 27 ms after the last report.
 
 They are a client's time from reply to commit, as the mean of three seeds' medians and p99s, in ms. The test that printed them is in ebfd6e36:
 
@@ -39,6 +39,9 @@ They are a client's time from reply to commit, as the mean of three seeds' media
 
 **Tidying.** `standby/mod.rs` gave its rivals' claims, its watch on the store and the witnesses' records a type each, and went from 716 lines to about 600. `timing.rs` now has the timeouts that decide who leads, and asserts how they relate.
 The hundred others each serve one component, and stay beside their reasons.
+
+**A false verdict that the new timing showed.** Two stories of a full link began to fail. With any one of these changes taken out, some of nine seeds still blamed the throttling machine, so the margin was too thin.
+Its steady lateness was about the limit of five leases, which is now eight for as long as it throttles. And once, we infer, word of its throttle came after the verdict, so a machine whose reports are not heard gets a lease more.
 
 ## Not built, in order of worth
 

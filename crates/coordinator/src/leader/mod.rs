@@ -543,7 +543,7 @@ impl Leader {
         let Leader { cx, commits, rollbacks, placer, stops, publisher, .. } = self;
         cx.reviewed_at = now;
         cx.timers.set(Timer::Review, now + cx.timing().review_every.max(cx.gathering_time()));
-        cx.sickness.review(now, &cx.view, &cx.heard);
+        cx.sickness.review(now, &cx.view, &cx.heard, &cx.roster);
         self.cut_offs.review(cx, now);
         placer.review_complaints(cx, now);
         commits.count_connections(cx, links);

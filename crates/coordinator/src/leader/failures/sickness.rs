@@ -33,12 +33,17 @@ use tidemark_proto::{Lateness, View, WorkerId};
 use super::evidence::{Excuse, Lapse};
 use super::median;
 use crate::leader::context::Heard;
+use crate::leader::roster::Roster;
 
 // In leases, which are the cluster's measure of how long a healthy machine may be held up.
 /// One lapse counts for a lease at most, so this takes three.
 const SICK_ABOVE: u32 = 2;
 /// A link that is kept full holds each version's log in turn.
 const THROTTLED_SICK_ABOVE: u32 = 5;
+/// While it still throttles, which it does only as long as that helps.
+const THROTTLING_SICK_ABOVE: u32 = 8;
+/// Word of a throttle comes with the reports, which may be a lease behind the load.
+const UNHEARD_SICK_ABOVE: u32 = 3;
 const REPORT_LASTS: u32 = 3;
 /// As long as a heartbeat remembers a lapse.
 const LAPSE_LASTS: u32 = 16;
@@ -135,15 +140,18 @@ impl Sickness {
     }
 
     /// How late the machine may be, now that it has been late for so long.
-    fn limit(&mut self, now: Time, node: NodeId, lateness: Duration) -> Duration {
+    fn limit(&mut self, now: Time, node: NodeId, lateness: Duration, are_heard: bool) -> Duration {
         let lease = self.lease;
-        let Some(throttle) = self.throttles.get_mut(&node) else { return lease * SICK_ABOVE };
-        let is_settling =
-            now - throttle.seen_at < lease && now - throttle.began < lease * THROTTLE_SETTLES;
+        let Some(throttle) = self.throttles.get_mut(&node) else {
+            return lease * if are_heard { SICK_ABOVE } else { UNHEARD_SICK_ABOVE };
+        };
+        let is_throttling = now - throttle.seen_at < lease;
+        let is_settling = is_throttling && now - throttle.began < lease * THROTTLE_SETTLES;
         throttle.forgiven = if is_settling { lateness } else { throttle.forgiven.min(lateness) };
         // The heartbeat forgets those lapses in the end, and newer ones must not take their place.
         let remembered = (throttle.began + lease * (THROTTLE_SETTLES + LAPSE_LASTS)) - now;
-        throttle.forgiven.min(remembered) + lease * THROTTLED_SICK_ABOVE
+        throttle.forgiven.min(remembered)
+            + lease * if is_throttling { THROTTLING_SICK_ABOVE } else { THROTTLED_SICK_ABOVE }
     }
 
     fn review_throttles(&mut self, now: Time, view: &View, heard: &[Heard]) {
@@ -176,7 +184,13 @@ impl Sickness {
         }
     }
 
-    pub(in crate::leader) fn review(&mut self, now: Time, view: &View, heard: &[Heard]) {
+    pub(in crate::leader) fn review(
+        &mut self,
+        now: Time,
+        view: &View,
+        heard: &[Heard],
+        roster: &Roster,
+    ) {
         let lease = self.lease;
         self.slow_hearers.retain(|_, at| now - *at < lease * LAPSE_LASTS);
         self.lateness.retain(|_, report| now - report.at < lease * REPORT_LASTS);
@@ -198,7 +212,13 @@ impl Sickness {
         let usual = if planted("judge a machine alone") { Duration::ZERO } else { usual };
         for (node, lateness) in all.into_iter().filter(|it| it.1 > usual * TIMES_THE_MEDIAN) {
             let is_out = self.is_out(now, node);
-            let limit = if is_out { lease * SICK_ABOVE } else { self.limit(now, node, lateness) };
+            let are_heard =
+                roster.workers_of(node).any(|it| it.has_answered && now - it.heard < lease / 2);
+            let limit = if is_out {
+                lease * SICK_ABOVE
+            } else {
+                self.limit(now, node, lateness, are_heard)
+            };
             let is_sick = lateness > limit && !planted("overlook a slow machine");
             self.sick.extend(is_sick.then_some(node));
             // Any lapse at all keeps it out.
