@@ -1,6 +1,7 @@
 """What only Python can get wrong. `clients/scenarios` has the rules that every library follows."""
 
 import asyncio
+import contextlib
 import itertools
 import pickle
 import runpy
@@ -302,6 +303,16 @@ class Python(unittest.TestCase):
                 self.assertEqual(await session.incr("awaited"), 2)
 
         asyncio.run(play())
+
+    def test_a_silent_gateway_is_left_although_every_caller_gives_up_first(self):
+        async def play():
+            async with tidemark.asyncio.Client(*self.cluster.urls, socket_timeout=None) as client:
+                with paused(self.cluster.pid("gateway", 0)):
+                    for _ in range(120):
+                        with contextlib.suppress(asyncio.TimeoutError):
+                            return await asyncio.wait_for(client.session(), 0.25)
+
+        self.assertIsNotNone(asyncio.run(play()))
 
     def test_decoding_leaves_as_bytes_what_is_not_text(self):
         session = self.connect(decode_responses=True).session()

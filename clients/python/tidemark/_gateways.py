@@ -116,6 +116,13 @@ class Gateways:
         if self.routes:
             self.routes.close()
 
+    def pass_over(self, gateway: int) -> int:
+        """Leaves a gateway that has failed, for later calls too, and returns the next."""
+        following = (gateway + 1) % self.count
+        if self.preferred == gateway:
+            self.preferred = following
+        return following
+
     def _pool(self, server: Server) -> Any:
         return self._pools[server if isinstance(server, int) else server.gateway]
 

@@ -154,6 +154,24 @@ class Pipelines:
             self._pongs[server] = self.send(aside(server))
         return self._pongs[server]
 
+    def suspect(self, server: Server) -> None:
+        """Leaves a server if it is silent. Callers that all give up before a PING does would never learn that."""
+
+        def judge(pong: asyncio.Future[Any]) -> None:
+            if not isinstance(pong.result(), (NotSent, NoAnswer)):
+                return
+            if isinstance(server, int):
+                self._gateways.pass_over(server)
+            else:
+                server.note_failure()
+
+        def ask() -> None:
+            if not self._gateways.is_closed:
+                self._ping(server).add_done_callback(judge)
+
+        # Not at once, since a loop that is ending cancels its tasks, and must be given no new one.
+        asyncio.get_running_loop().call_later(SUSPECT_AFTER_S, ask)
+
     def send(self, request: Request) -> asyncio.Future[Any]:
         server, _, may_wait, _, has_fallback, is_aside, blocks_s = request
         group = self._groups.setdefault((server, may_wait, has_fallback, is_aside, blocks_s > 0), [])

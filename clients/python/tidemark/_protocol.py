@@ -197,7 +197,7 @@ class SessionState:
             if not isinstance(result, Exception):
                 return self._answered(command, result, is_committed=False)
             if isinstance(result, NoAnswer) or code_of(result) == "INDOUBT":
-                self._pass_over(gateway)
+                self._gateways.pass_over(gateway)
                 return (yield from self.resolve())
             self.progress = before
             if code_of(result) == "BADTOKEN":
@@ -411,7 +411,7 @@ class SessionState:
             yield pause_s, gateway, has_other or lacks_time
             if refusals.was_last_sent:
                 deadline += min(blocks_s, max(self._clock_s() - sent_at, 0))
-            gateway = self._pass_over(gateway)
+            gateway = self._gateways.pass_over(gateway)
             pause_s = min(max(2 * pause_s, FIRST_PAUSE_S), LONGEST_PAUSE_S)
             is_new_refusal = len(refusals.by_gateway) > refused_before
             is_late = self._clock_s() + pause_s >= deadline
@@ -421,12 +421,6 @@ class SessionState:
     def _clock_s(self) -> float:
         """The clock for patience and timeouts. It stands still while a batch holds the session up."""
         return time.monotonic() - self.held_up_s
-
-    def _pass_over(self, gateway: int) -> int:
-        following = (gateway + 1) % self._gateways.count
-        if self._gateways.preferred == gateway:
-            self._gateways.preferred = following
-        return following
 
     def _check_alive(self) -> None:
         if self._pid != os.getpid():

@@ -72,7 +72,12 @@ class Client:
             return await asyncio.sleep(step) if step else None
         if self._gateways.is_closed:
             return NotSent("the client is closed")
-        return await self._own_pipelines().send(step)
+        pipelines = self._own_pipelines()
+        try:
+            return await pipelines.send(step)
+        except asyncio.CancelledError:
+            pipelines.suspect(step.server)
+            raise
 
 
 class Session(BaseSession):
