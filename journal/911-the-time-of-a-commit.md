@@ -45,11 +45,12 @@ Its steady lateness was about the limit of five leases, which is now eight for a
 
 ## Not built, in order of worth
 
-1. **Take the shards off the slowest machines.** The last row bounds the gain, at 46 to 64 ms. The rule for sick machines would also move their copies, and bring all back after 40 s. It needs a move of owners alone, and a trial on real machines, since load can make a sound machine last.
+1. **Take the shards off the slowest machines.** The last row bounds the gain, at 46 to 64 ms, and on 500 machines the tail was 54 ms. The rule for sick machines would also move their copies, and bring all back after 40 s. It needs a move of owners alone, and a trial on real machines, since load can make a sound machine last.
 2. **Copies report to the leader.** It would save a slow owner two of its three crossings, which we put at 35 ms here. But among 1,000 machines some shard's two other copies are both slow, and the leader would have to judge streams that only owners know.
 3. **Prompt witnesses.** The fifth of nine is already the median machine.
 4. **The note to etcd beside the witnesses.** [245](245-the-leaders-work-follows-change.md) shows why that is unsound, unless a claim could find the positions in the logs.
 
 **Tests changed.** The stories of `disputes.rs` start three nodes and require that none claims. One now failed since the third started 16 ms after the two witnesses, which may rightly claim. They now hold a witness's disk until all have joined.
+`a_disk_that_stays_full_or_frozen…` asked for `healthy` at exactly 20 s. One seed was mended by 13 s, and was refilling a sound copy just then. It now asks for `healthy` with no copy on that disk within the 20 s, and still none at their end.
 
 A leader whose zone loses large packets gave way after 19 s or so, with or without these changes, and one seed then passed its test's limit of 20. It now waits 6 s for a standby's answers to hold, and not 8, since its fault has already lasted for seconds.
