@@ -18,7 +18,7 @@ A leader whose reads of etcd fail gives way after 1.5 s, and not 8. A stopping l
 **Two outages that a reader found** in the first version, on real processes. The leader also gave way while a write only hung, to a standby that could write no sooner, so writes of 2 s left nobody leading for 13 s.
 And each return of etcd began the ten seconds anew, so one that kept crashing stopped commits for 26 s of 28. Absences now add up. A leader whose packets to etcd alone vanish now stops commits for the full ten seconds.
 
-**What it costs.** While etcd elects a leader, for one to two seconds, nothing commits and no shard fails over. So a zone that has etcd's leader misses the failover targets at the defaults. `pass_late_etcd` gives 851's behaviour and its limit.
+**What it costs.** While etcd elects a leader, for one to two seconds, nothing commits and no shard fails over. So a zone that has etcd's leader misses the failover targets at the defaults. If it had the cluster's leader too, nobody renews leases meanwhile, so sound shards stop answering: for 0.5 s in one run. `pass_late_etcd` gives 851's behaviour and its limit.
 
 **What is left** is the contract's older limit: the cluster ends while it openly does without etcd, and most witnesses then start from snapshots.
 
