@@ -91,6 +91,9 @@ four times a second only on the side with an archive. It now does so on both, an
 The runs were too short for a snapshot, which adds about a seventh. So a day of the main job is about 18 TB in 800,000 writes. The leader also
 reads two small objects for each entry, and 600 entries a minute.
 
+With minio behind a proxy, and the mix at 500,000 operations a second, the store was slowed for 15 s (1 MB/s for each connection, and 300 ms for each
+answer) and later cut off for 13 s. The lag reached 15 s both times, and was about a second again within 2 s. There was no gap, and the longest commit took 36 ms.
+
 ## Tests changed
 
 `every_metric_in_the_alert_rules_is_exported` now gives its cluster an archive, since the lag is exported only with one.

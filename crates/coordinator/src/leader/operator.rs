@@ -22,6 +22,8 @@ pub enum OrderError {
     OtherShards,
     #[error("a switchover has closed this cluster; run that again, or with --undo")]
     SwitchingOver,
+    #[error("an undo, or another switchover, has taken this one's place")]
+    SwitchoverReplaced,
     #[error("a standby has taken this cluster's place, so it stays closed; start a new one")]
     Replaced,
 }
@@ -88,6 +90,7 @@ pub fn restore(cx: &mut Context, id: RestoreId, step: RestoreStep) -> Result<(),
             cx.decide(Change::Restored(id));
             return Ok(());
         }
+        _ if id.is_of_switchover() => return Err(OrderError::SwitchoverReplaced),
         (RestoreStep::Fill | RestoreStep::Open, _) => return Err(OrderError::RestoreReplaced),
     };
     if current != Some(&next) {
