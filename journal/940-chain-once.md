@@ -26,6 +26,9 @@ Each shard now works that place out from its own first debit. Only a unit test g
 - **Far past the memory limit** a token's `OOM` has no receipt. Its retry then either gets `OOM` although the name has an outcome, or an outcome although its `DO` got `OOM`. The simulator found this (seed 1000109). We chose the second, and the contract says so.
 - **The gateway** runs it as a call with a session of its own. Plain commands used to wait for all calls, which would have made a `GET` between two orders cost a commit. They now pass these, and withheld replies may stand anywhere in the queue.
   The first version gave such a call the deadline of the plain command ahead of it, and 8 of 200 seeds saw an early `INDOUBT`.
+- **An attempt that is held up.** A reader paused a gateway that had read 300 orders with 3 s to live, and sent them elsewhere. When it woke, 128 that were already in its buffers found their keys expired, and ran again.
+  The home now doubts an attempt with no token whose stamp has been out of date for half its seconds, or for ten. A sender that is still waiting just sends it again. Refusing it outright would have put a native session in doubt after every long outage.
+  In twelve such rounds each, orders ran twice in three before, and in none after. A retry is not judged, and a worker that has just started knows no old stamps, so two faults together can still do it. So can a delay before the gateway, which is a limit.
 
 ## Speed
 

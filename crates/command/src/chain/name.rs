@@ -12,6 +12,7 @@
 //! ```
 
 use std::io::Write;
+use std::time::Duration;
 
 use super::simple::MAX_LIFETIME;
 use super::{ChainError, Role, Step, commands_in, lacked_memory};
@@ -65,6 +66,10 @@ impl<'a> Name<'a> {
 
     pub fn seconds(self) -> &'a [u8] {
         self.command.args().nth(1).unwrap_or_default()
+    }
+
+    pub fn lifetime(self) -> Duration {
+        Duration::from_secs(parse_int(self.seconds()).map_or(0, i64::unsigned_abs))
     }
 
     /// How much the digest of its steps has to read.

@@ -7,10 +7,10 @@
 
 use std::fmt::Display;
 
-use tidemark_command::chain::{Chain, require_simple};
+use tidemark_command::chain::{Chain, Name, require_simple};
 use tidemark_command::{Command, shard_of};
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Caller, ChainNumber, Claim, Now};
+use tidemark_dpr::{Attempt, Caller, ChainNumber, Claim, Now};
 use tidemark_proto::{Link, ONE_CHAIN_CLAIM, Outcome, Request, RequestFrame, Trust};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -114,6 +114,14 @@ impl Chains {
                     && let Some(outcome) = home.answer_by_name(with, (request, claim), name, body)
                 {
                     return Ok(outcome);
+                }
+                let is_old =
+                    |name: Name| self.stamps.is_old(now.time, claim.stamp, name.lifetime());
+                if claim.number == ONE_CHAIN_CLAIM
+                    && claim.attempt != Attempt::Retry
+                    && chain.name().is_some_and(is_old)
+                {
+                    return Ok(Outcome::Doubted);
                 }
                 if claim.number != ONE_CHAIN_CLAIM
                     && home.receipts.is_closed(claim.stamp, run.may_grow)

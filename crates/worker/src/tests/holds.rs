@@ -12,7 +12,7 @@ const TRADE: &str = "debit b 30;incr c;incrby a 30";
 pub(super) struct Bank {
     pub rig: Rig,
     disks: Vec<ShardDisk>,
-    now: Now,
+    pub now: Now,
     /// The replies of the chains that have closed or were turned away, oldest first.
     pub closed: Vec<Reply>,
 }
