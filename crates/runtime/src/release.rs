@@ -11,8 +11,8 @@
 use std::sync::LazyLock;
 
 /// Raised by any change that an older process would misread.
-const PROTOCOL: u16 = 14;
-/// The one before, which is that of 0.3.0, has another layout of reports.
+const PROTOCOL: u16 = 15;
+/// The one before has other messages about commits and chains.
 const SPEAKS_PREVIOUS: bool = false;
 
 #[derive(Clone, Debug)]
