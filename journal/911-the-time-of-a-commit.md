@@ -51,6 +51,6 @@ Its steady lateness was about the limit of five leases, which is now eight for a
 4. **The note to etcd beside the witnesses.** [245](245-the-leaders-work-follows-change.md) shows why that is unsound, unless a claim could find the positions in the logs.
 
 **Tests changed.** The stories of `disputes.rs` start three nodes and require that none claims. One now failed since the third started 16 ms after the two witnesses, which may rightly claim. They now hold a witness's disk until all have joined.
-`a_disk_that_stays_full_or_frozen…` asked for `healthy` at exactly 20 s. One seed was mended by 13 s, and was refilling a sound copy just then. It now asks for `healthy` with no copy on that disk within the 20 s, and still none at their end.
+`a_disk_that_stays_full_or_frozen…` asked for `healthy` at exactly 20 s. One seed was mended by 13 s, and was refilling a sound copy just then. It now asks for `healthy` with no copy on that disk in the last 3 of the 20 s, and still none at their end.
 
 A leader whose zone loses large packets gave way after 19 s or so, with or without these changes, and one seed then passed its test's limit of 20. It now waits 6 s for a standby's answers to hold, and not 8, since its fault has already lasted for seconds.

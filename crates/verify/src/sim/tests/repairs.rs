@@ -99,8 +99,9 @@ fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback
             _ => machine.disk_stalled_until = world.env.now + Duration::from_secs(25),
         }
         // With the smallest limits, a sound copy is now and then left behind and refilled.
+        play(world, 17_000);
         let mut was_mended = false;
-        for _ in 0..40 {
+        for _ in 0..6 {
             play(world, 500);
             was_mended |= status(world).healthy && copies_on(world, host) == 0;
         }
