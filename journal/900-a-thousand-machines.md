@@ -85,3 +85,17 @@ The story `so_it_is_when_the_lost_machine_led` fails without the fix.
 ## 128 servers again
 
 **Question.** Does the leader's zone now cost as few sessions as any other, and what have [the shorter commits](911-the-time-of-a-commit.md) gained at 9M/s? 802's cluster answers both.
+
+The build was 05b3e6a1, and the cluster took 66 core-hours. **These machines were far worse than 802's:** the median lost 14% of its time, and 26 of 128 over 30%. No old build ran beside it, so the second question has no answer.
+
+| Run | Offered, served, M/s | Reply p50, p99, ms | Commit p50, p99, ms | Sessions that lost an operation |
+| --- | --- | --- | --- | --- |
+| First | 9, 8.99 | 64, 2,245 | 395, 655 | 0 |
+| Second | 9, **7.62** | 512, 6,586 | 954, 1,868 | 0 |
+| A zone that did not lead | 6, 6.00 | 63, 1,270 | 508, 1,036 | 64 |
+| The leader's zone | 6, 6.01 | 88, 2,490 | 627, 2,212 | 83,426, or 2.8% |
+
+- No answer was wrong, no rollback was needless, and the checker passed 321,818 and 267,046 operations.
+- With the leader's zone every offer now came, and no session lost more than its last operation. We did not establish why that many were answered and not mirrored.
+- **There were 29 sick verdicts on 19 machines, and the second run fell behind while their shards moved.** Ten of the 19 had lost over a quarter of their time in the first run. Nine had lost under a fifth then, so some verdicts may be false.
+  Where a fifth of the machines are slow, emptying them in turn seems to cost more than it saves. That is the next thing to measure, with and without followers.
