@@ -72,6 +72,7 @@ fn coordinator() -> Coordinator {
         nodes: vec![NodeId(0)],
         is_store_shared: false,
         fall_back_after: None,
+        waits_for_store: true,
         evict_stalled_after: None,
         balance_above: None,
         max_memory_bytes: None,
