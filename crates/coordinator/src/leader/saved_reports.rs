@@ -86,10 +86,11 @@ pub(super) fn are_more_awaited(cx: &Context, now: Time, failed: &[(ShardId, &str
         let owner = cx.roster.workers.get(&cx.view.layout.owner(shard));
         owner.is_some_and(|it| it.join.is_some() && !it.has_answered)
     };
-    now - cx.since < LATE_NODE_TIMEOUT
+    let is_waiting = now - cx.since < LATE_NODE_TIMEOUT
         && failed.iter().any(|&(shard, _)| end_of(cx, shard).is_some())
         && cx.in_service().any(|shard| is_awaited(shard) || is_joining(shard))
-        && !planted("wait for no node's saved reports")
+        && !planted("wait for no node's saved reports");
+    is_waiting.then(|| reached("coordinator: waits for a node's saved reports")).is_some()
 }
 
 /// Gives the finder the saved reports of the `failed` shards. Returns each such shard's [`Reach`].

@@ -284,7 +284,11 @@ fn audit(world: &mut World, reads: bool) -> Result<(), String> {
 /// The players go on meanwhile.
 pub fn await_health(world: &mut World) -> Result<Duration, String> {
     let began = world.env.now;
-    match wait_until_healthy(world) {
+    let result = wait_until_healthy(world);
+    match result {
+        Err(_) if waits_for_the_lost_machine(world) => {
+            wait_until_healthy(world).map(|_| world.env.now - began)
+        }
         Err(_) if is_replacement_asked_for(&world.env) => {
             reached("sim: an empty machine replaces a witness that the cluster waits for");
             let host = world.env.lost.take().expect("it was named");
@@ -295,6 +299,17 @@ pub fn await_health(world: &mut World) -> Result<Duration, String> {
             Ok(TIMEOUT + await_health(world)?)
         }
         result => result,
+    }
+}
+
+/// After a stop that no leader saw, the next leader gives every node ten seconds to bring its saved reports.
+/// For a machine that is lost for good that takes them all. Call it once the usual time is up.
+fn waits_for_the_lost_machine(world: &mut World) -> bool {
+    let waits = || times_reached("coordinator: waits for a node's saved reports");
+    let before = waits();
+    world.env.lost.is_some() && before > 0 && {
+        world.run_for(Duration::from_millis(100));
+        waits() > before
     }
 }
 
