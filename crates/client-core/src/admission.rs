@@ -205,6 +205,7 @@ impl<T> Core<T> {
         let round_up = |due: Time| due.0.checked_next_multiple_of(DEADLINE_GRAIN_NS).map(Time);
         let deadline = deadline.and_then(|due| if due <= now { Some(due) } else { round_up(due) });
         let key = self.table.insert(lent, tag, deadline, goal, commands);
+        tidemark_dpr::trace::entered(key.index());
         if let Some(deadline) = deadline {
             self.deadlines.insert(deadline, key);
         }

@@ -218,7 +218,7 @@ impl<T> Core<T> {
         let link = self.peers.link(now, route.peer, &mut self.links);
         let out = self.links.request(link);
         let start = out.len();
-        request.encode(out);
+        request.encode(out); tidemark_dpr::trace::sent(key.index(), request.shard.0, slot, serial);
         if let Some(Some(allowance)) = self.peers.allowance(route.peer) {
             allowance.spend(now, self.pacing.turn, link, out.len() - start);
         }
@@ -230,6 +230,7 @@ impl<T> Core<T> {
     #[inline(always)]
     pub(super) fn handle_reply(&mut self, now: Time, link: Link, reply: Reply, body_onward: &[u8]) {
         let Reply { worldline, shard, slot, serial, mut outcome, mut body } = reply;
+        tidemark_dpr::trace::replied(shard.0, slot, serial);
         if outcome == Outcome::Held {
             return;
         }

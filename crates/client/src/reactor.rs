@@ -156,7 +156,7 @@ impl<T> Reactor<T> {
             }
         }
         self.hub.poll(self.core.links(), timeout, &mut self.events)?;
-        let now = self.now();
+let _t = tidemark_dpr::trace::span(tidemark_dpr::trace::P::core);         let now = self.now();
         for event in self.events.drain(..) {
             self.core.handle_event(now, event);
         }

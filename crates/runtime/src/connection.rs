@@ -245,7 +245,7 @@ impl Connection {
     }
 
     fn write_backlog(&mut self) -> io::Result<()> {
-        unless_blocked(self.stream.flush())?;
+        let _t = tidemark_dpr::trace::span(tidemark_dpr::trace::P::bigwrite); unless_blocked(self.stream.flush())?;
         let sent = write(&mut self.stream, &mut self.is_writable, &self.preamble)?;
         self.preamble.drain(..sent);
         if self.is_established() && self.preamble.is_empty() && !self.backlog.is_empty() {

@@ -23,7 +23,7 @@ const ACTORS_PER_SAMPLE: usize = 16;
 impl<L: Link<Job>> Lane<'_, '_, L> {
     /// Handles every completion, and says if there was any.
     pub(super) fn collect(&mut self, mut now: Time) -> Result<bool> {
-        let mut count = 0usize;
+        let _t = tidemark_dpr::trace::span(tidemark_dpr::trace::P::check); tidemark_dpr::trace::late(0); let mut count = 0usize;
         self.prefetch(0);
         while let Some(Completion { mut session, tag: job, result }) = self.link.poll_completion() {
             if count.is_multiple_of(BATCH) {

@@ -99,7 +99,7 @@ impl Line {
     /// Polls for replies for a while, since waking this thread would cost an I/O thread as much as a
     /// write to a worker. Returns what is left of `timeout`.
     pub fn poll_replies(&mut self, clock: &Clock, timeout: Option<Duration>) -> Option<Duration> {
-        let began = clock.now().time;
+        let _t = tidemark_dpr::trace::span(tidemark_dpr::trace::P::spin); let began = clock.now().time;
         self.polling.note_work(began, true);
         loop {
             let now = clock.now().time;
