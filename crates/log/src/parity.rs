@@ -64,7 +64,12 @@ fn hash_row(index: usize, row: &[u8]) -> u64 {
 }
 
 fn xor_into(bytes: &mut [u8], other: &[u8]) {
-    zip(bytes, other).for_each(|(byte, other)| *byte ^= other);
+    if tidemark_dpr::trace::live(7) > 0 { return zip(bytes, other).for_each(|(byte, other)| *byte = std::hint::black_box(*byte ^ other)); }
+    let (words, rest) = other.as_chunks::<16>();
+    for (word, other) in zip(bytes.as_chunks_mut::<16>().0, words) {
+        *word = (u128::from_ne_bytes(*word) ^ u128::from_ne_bytes(*other)).to_ne_bytes();
+    }
+    zip(bytes.iter_mut().skip(other.len() - rest.len()), rest).for_each(|(byte, other)| *byte ^= other);
 }
 
 /// Makes `stripe` agree with the parity that it was written with, and returns the part that changed.

@@ -385,7 +385,7 @@ impl Links {
             let slot = &mut self.slots[link.index()];
             slot.is_dirty = false;
             let most =
-                if slot.is_urgent { MAX_URGENT_BATCHES_IN_FLIGHT } else { MAX_BATCHES_IN_FLIGHT };
+                if slot.is_urgent { MAX_URGENT_BATCHES_IN_FLIGHT } else { tidemark_dpr::trace::live_or(4, MAX_BATCHES_IN_FLIGHT) };
             if slot.owed.len() < most {
                 if slot.unsent > 0 {
                     slot.owed.push_back(std::mem::take(&mut slot.unsent));

@@ -224,7 +224,7 @@ impl Connection {
     pub fn send(&mut self, out: &mut Vec<u8>) -> io::Result<()> {
         let is_clear = self.is_established() && self.preamble.is_empty() && self.backlog.is_empty();
         let sent =
-            if is_clear { write(&mut self.stream, &mut self.is_writable, out) } else { Ok(0) };
+            if is_clear { let most = self.slice(out.len()); write(&mut self.stream, &mut self.is_writable, &out[..most]) } else { Ok(0) };
         let is_reset = |error: &io::Error| matches!(error.kind(), BrokenPipe | ConnectionReset);
         let sent = match sent {
             // Its last words may be unread, and a dead owner's are what its mirror is for. The poll tells of
@@ -244,12 +244,18 @@ impl Connection {
         Ok(())
     }
 
-    fn write_backlog(&mut self) -> io::Result<()> {
+    fn slice(&self, bytes: usize) -> usize {
+        let most = tidemark_dpr::trace::live(2) << 10;
+        if most == 0 || self.class != Class::Log { bytes } else { bytes.min(most.max(bytes / 32)) }
+    }
+    pub fn wants_write(&self) -> bool { self.is_writable && !self.is_closing && self.is_established() && !self.backlog.is_empty() }
+    pub fn write_backlog(&mut self) -> io::Result<()> {
         let _t = tidemark_dpr::trace::span(tidemark_dpr::trace::P::bigwrite); unless_blocked(self.stream.flush())?;
         let sent = write(&mut self.stream, &mut self.is_writable, &self.preamble)?;
         self.preamble.drain(..sent);
         if self.is_established() && self.preamble.is_empty() && !self.backlog.is_empty() {
-            let sent = write(&mut self.stream, &mut self.is_writable, &self.backlog)?;
+            let most = self.slice(self.backlog.len());
+ let sent = write(&mut self.stream, &mut self.is_writable, &self.backlog[..most])?;
             self.backlog.advance(sent);
             if self.backlog.is_empty() && self.backlog.try_reclaim(MAX_IDLE_BUFFER_BYTES) {
                 self.backlog = BytesMut::new();

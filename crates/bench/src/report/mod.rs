@@ -95,7 +95,7 @@ pub struct Realm {
 pub struct Moment {
     pub at_ms: u64,
     pub ops_per_s: u64,
-    pub reply_p99_us: u64,
+    pub reply_p99_us: u64, pub reply_p50_us: u64,
     pub commit_p99_ms: f64,
     pub longest_gap_ms: f64,
 }
@@ -193,6 +193,7 @@ fn timeline(ticks: &[Tick], setup: &Setup) -> Vec<Moment> {
     let moment = |(at_ms, tick): (u64, &Tick)| Moment {
         at_ms,
         ops_per_s: tick.reply_us.count() * 1_000 / setup.tick_ms.min(setup.window_ms - at_ms),
+        reply_p50_us: tick.reply_us.quantile(0.5),
         reply_p99_us: tick.reply_us.quantile(0.99),
         commit_p99_ms: as_ms(tick.commit_us.quantile(0.99)),
         longest_gap_ms: as_ms(tick.longest_gap_us),

@@ -195,7 +195,7 @@ impl Snapshot {
     fn read(&mut self, shard: &mut Shard, tuning: &Tuning, now: Time) -> bool {
         let budget = tuning.snapshot_step_bytes;
         if self.chunk.is_empty() {
-            self.chunk.reserve(tuning.snapshot_chunk_bytes + 2 * budget);
+            self.chunk.reserve((tidemark_dpr::trace::live_or(1, 512) << 10) + 2 * budget);
         }
         let has_receipts = self.receipts.is_some();
         let ends_part = match &mut self.receipts {
@@ -203,7 +203,7 @@ impl Snapshot {
             None => shard.store.snapshot_step(&mut self.keys, &mut self.chunk, budget),
         };
         // A chunk takes whole sectors of the disk and of its copy's window, however little it holds.
-        let is_full = self.chunk.len() >= tuning.snapshot_chunk_bytes / self.pace.divisor
+        let is_full = self.chunk.len() >= (tidemark_dpr::trace::live_or(1, 512) << 10) / self.pace.divisor
             || (has_receipts && planted("send each step of receipts alone"));
         if !ends_part && !is_full {
             self.hash.follow(&self.chunk);
