@@ -248,6 +248,7 @@ impl Connection {
         let most = tidemark_dpr::trace::live(2) << 10;
         if most == 0 || self.class != Class::Log { bytes } else { bytes.min(most.max(bytes / 32)) }
     }
+    pub fn assume_readable(&mut self) { self.is_readable = true; }
     pub fn wants_write(&self) -> bool { self.is_writable && !self.is_closing && self.is_established() && !self.backlog.is_empty() }
     pub fn write_backlog(&mut self) -> io::Result<()> {
         let _t = tidemark_dpr::trace::span(tidemark_dpr::trace::P::bigwrite); unless_blocked(self.stream.flush())?;
@@ -305,7 +306,7 @@ impl Connection {
             *inbox = BytesMut::with_capacity(INBOX_BYTES);
         }
         inbox.extend_from_slice(&self.partial);
-        let frames = self.read_frames(inbox, READ_BYTES);
+        let frames = self.read_frames(inbox, if self.is_client { tidemark_dpr::trace::live_or(9, 128) << 10 } else { READ_BYTES });
         self.partial.clear();
         self.partial.extend_from_slice(inbox);
         inbox.clear();
