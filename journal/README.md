@@ -351,7 +351,11 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 883 | [Every command beside Valkey](883-every-command-beside-valkey.md) |
 | 884 | [The Python and TypeScript libraries beside stock ones](884-the-libraries-beside-stock-ones.md) |
 | 890 | [The failover changes, read by someone else](890-the-failover-read-by-someone-else.md) |
+| 910 | [Commits wait for a late etcd, and leases do not](910-commits-wait-for-etcd.md) |
 | 891 | [The request path's changes, read by someone else](891-the-request-path-read-by-someone-else.md) |
+| 900 | [A thousand machines](900-a-thousand-machines.md) |
+| 970 | [Writing the archive](970-writing-the-archive.md) |
+| 980 | [The archive's format, and reading it](980-reading-the-archive.md) |
 
 ## Bugs
 
@@ -1105,7 +1109,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B381 | [A paced pipeline runs twice](bug-B381-a-paced-pipeline-runs-twice.md) |
 | A380 | [A write that passed a late etcd is lost unnoticed](bug-A380-a-write-that-passed-a-late-etcd.md) |
 | B382 | [A running coordinator commits what an old disk lacks](bug-B382-a-running-coordinator-commits-what-an-old-disk-lacks.md) |
-| E380 | [A paced command times out after the faults](bug-E380-a-paced-command-times-out-after-the-faults.md) |
+| E380 | [A pipeline times out while its writes wait for a copy](bug-E380-a-paced-command-times-out-after-the-faults.md) |
 | B189 | [The page gives false figures in an outage](bug-B189-the-page-in-an-outage.md) |
 | D235 | [No probe tells a load balancer that a node is cut off](bug-D235-no-probe-for-a-cut-off-node.md) |
 | D340 | [A full link looks like a dead machine under a short lease](bug-D340-full-link-under-a-short-lease.md) |

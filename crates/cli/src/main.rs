@@ -3,6 +3,7 @@
 mod accept;
 mod backup;
 mod bench;
+mod changes;
 mod confirm;
 mod demo;
 mod drain;
@@ -12,6 +13,7 @@ mod init;
 mod node;
 mod paths;
 mod process;
+mod restart;
 mod rewind;
 mod status;
 mod target;
@@ -21,6 +23,7 @@ mod up;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use tidemark_node::Cluster;
 use tidemark_runtime::Release;
 
 /// A sharded in-memory key-value cluster that recovers every session to an exact prefix.
@@ -47,10 +50,14 @@ enum Command {
     Top(top::Args),
     /// Move every shard off a node, with no rollback
     Drain(drain::Args),
-    /// Copy one committed cut of a running cluster to a directory
+    /// Restart every node in turn, each only while all the others are ready
+    Restart(restart::Args),
+    /// Copy one committed cut of a running cluster to a directory or to S3
     Backup(backup::BackupArgs),
-    /// Load a backup into a running cluster that has no keys
+    /// Load a backup, or any moment of an archive, into a running cluster that has no keys
     Restore(backup::RestoreArgs),
+    /// Print the changes that an archive holds, as lines of JSON
+    Changes(changes::Args),
     /// Copy a running Redis or Redis Cluster into a running cluster, and verify the copy
     Import(import::Args),
     /// Start a stopped cluster from an old copy of its store, and lose all that came after
@@ -69,7 +76,15 @@ enum Command {
     /// Measure the coordinator alone, against stand-ins for any number of shards
     BenchCut(tidemark_bench::cut::Args),
     /// Print the bearer token that Prometheus needs to read /metrics
-    MetricsToken(target::Target),
+    MetricsToken {
+        // It is off because the names of keys are data, which Prometheus has no need of. Use it for
+        // those who are on call (journal/961-the-page-on-call.md). No gain was measured.
+        /// Print another, which also shows the names of hot keys on the web page
+        #[arg(long)]
+        keys: bool,
+        #[command(flatten)]
+        target: target::Target,
+    },
     /// One of a node's processes. Only its supervisor runs this
     #[command(hide = true)]
     Serve {
@@ -87,8 +102,10 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Drain(args) => drain::run(args),
+        Command::Restart(args) => restart::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
+        Command::Changes(args) => changes::run(args),
         Command::Import(args) => import::run(args),
         Command::Rewind(args) => rewind::run(args),
         Command::Accept(what) => accept::run(what),
@@ -97,8 +114,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::BenchMerge(args) => tidemark_bench::merge(&args),
         Command::Sim(args) => tidemark_verify::sim::run(args),
         Command::BenchCut(args) => tidemark_bench::cut::run(args),
-        Command::MetricsToken(target) => {
-            target.settings().map(|c| println!("{}", c.metrics_token()))
+        Command::MetricsToken { keys, target } => {
+            let token = if keys { Cluster::key_names_token } else { Cluster::metrics_token };
+            target.settings().map(|cluster| println!("{}", token(&cluster)))
         }
         Command::Serve { .. } => tidemark_node::serve().map_err(anyhow::Error::from_boxed),
     }

@@ -25,6 +25,7 @@ mod listener;
 mod lists;
 mod meter;
 mod mirrors;
+mod own_hops;
 mod pacing;
 mod path_checks;
 mod peers;
@@ -52,7 +53,9 @@ use late_answers::LateAnswers;
 pub use listener::{Heard, Listener};
 use lists::{Groups, Nodes};
 use meter::Meter;
+pub use meter::{SPIKE, Spikes};
 use mirrors::Mirrors;
+use own_hops::OwnHops;
 use pacing::Pacing;
 use path_checks::PathChecks;
 use peers::Peers;
@@ -67,7 +70,7 @@ use table::{Key, Table, Until};
 use tidemark_dpr::{
     ClientId, NodeId, Now, RanAt, Rollback, Session, SessionId, ShardId, Stamp, Time,
 };
-use tidemark_proto::channels::{Channels, Role};
+use tidemark_proto::channels::{Channels, HopLimits, Role};
 use tidemark_proto::{
     Figures, Links, NameDigest, Point, Release, RestoreId, TrustedToWorker, View,
 };
@@ -88,6 +91,7 @@ pub struct Core<T> {
     subscription: Subscription,
     peers: Peers,
     pacing: Pacing,
+    own_hops: OwnHops,
     probes: Probes,
     path_checks: Option<PathChecks>,
     table: Table<T>,
@@ -135,6 +139,7 @@ impl<T> Core<T> {
             subscription: Subscription::new(seeds),
             peers: Peers::new(client_id),
             pacing: Pacing::default(),
+            own_hops: OwnHops::new(HopLimits::default()),
             probes: Probes::default(),
             path_checks: None,
             table: Table::new(),
@@ -337,6 +342,11 @@ impl<T> Core<T> {
         self.meter.count_told(loss.worldline, session.id());
     }
 
+    #[inline]
+    pub fn take_spikes(&mut self) -> Option<Spikes> {
+        self.meter.spikes.take()
+    }
+
     /// Tells a shard that it may drop a token session's receipt. It is only a hint, and may be lost.
     pub fn release(&mut self, release: Release) {
         let is_current = self.view().is_some_and(|v| v.frontier.worldline <= release.worldline);
@@ -433,6 +443,7 @@ impl<T> Core<T> {
         if self.probes.next_deadline().is_some_and(|due| due <= now) {
             self.probes.call_again(now, &self.peers.hello(), &self.subscription, &mut self.links);
         }
+        self.tick_own_hops(now);
         self.tick_trunks(now);
     }
 }

@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
+use tidemark_command::chain::lacked_memory;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{
-    Attempt, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Part, RanAt, SessionId, ShardId,
-    Standing, Time, Version,
+    Attempt, ChainNumber, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Part, RanAt, SessionId,
+    ShardId, Standing, Time, Version,
 };
 use tidemark_proto::{Busy, ClientToWorker, Link, Outcome, Reply, ReplyLimit, Request, TokenClaim};
 
@@ -21,6 +22,9 @@ use super::{Answer, Core, Failure, Mode, NO_DEADLINE_YET, OnDeferral, Replies, R
 /// A refused request is not sent again this close to its deadline. It is known not to have run, and
 /// one more attempt, still in flight at the deadline, would only put it in doubt.
 const RESEND_MARGIN: Duration = Duration::from_millis(20);
+/// A deferred write is near its deadline once it has only this long left, however short `max_loss` is. The rest
+/// of its pipeline must run in that time too, and a short `max_loss` makes shards pause more often.
+const MIN_TIME_TO_RUN: Duration = Duration::from_millis(400);
 /// How often a shard is offered one of the requests that it has deferred.
 const TURN_EVERY: Duration = Duration::from_millis(10);
 /// A slot's replies are dropped once it has been idle for between one and two of these.
@@ -119,7 +123,8 @@ impl<T> Core<T> {
             || (planted("chains: the answer does not wait") && pending.run().chain.is_some())
         {
             self.late_answers.forget(pending.session.id());
-            if pending.run().kind == Kind::OneChain && super::chains::lacked_memory(&held.replies) {
+            // With no token that takes no number, just as when the home is short of memory.
+            if pending.run().kind == Kind::OneChain && lacked_memory(&held.replies) {
                 return self.fail_for_memory(key);
             }
             let operations = pending.run().operations.into();
@@ -203,7 +208,7 @@ impl<T> Core<T> {
                 && deadline.is_some_and(|due| match due {
                     // Otherwise writes that have deadlines could pass it without end.
                     NO_DEADLINE_YET => waited == u16::from(Request::MAX_VERSIONS_WAITED),
-                    _ => due - now < self.max_exposure,
+                    _ => due - now < self.max_exposure.max(MIN_TIME_TO_RUN),
                 }),
             is_plain: session.id() == SessionId::NONE,
             reply_limit: run.reply_limit,
@@ -264,7 +269,10 @@ impl<T> Core<T> {
         let waits_alone = outcome == Outcome::Deferred || is_unsure;
         // A receipt in a slot's name can be found only through that slot.
         if waits_alone && !(run.kind == Kind::Native && run.is_doubtful()) {
-            return self.defer(now, shard, key);
+            return match run.chain.and(ChainNumber::in_receipt(body)) {
+                Some(other) => self.await_name(now, key, (worldline, other)),
+                None => self.defer(now, shard, key),
+            };
         }
         let busy = if let Outcome::Busy(why) = outcome { Some(why) } else { None };
         if let Some(why) = busy.or((waits_alone || is_behind).then_some(Busy::NotServing)) {

@@ -10,6 +10,8 @@ use crate::{SealingKey, Site};
 
 /// At its defaults etcd keeps 100,000 writes in memory, and takes about twice their size for that.
 pub const ETCD_BYTES_PER_SWAP: usize = 3000;
+/// A worker loads this much in about the time of a commit, so its shards need no followers.
+pub const FOLLOW_ABOVE_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {
@@ -40,14 +42,16 @@ pub struct CoordinatorConfig {
     /// How long there must have been no leader before it does without a shared store that fails.
     /// If `None`, it never does.
     pub fall_back_after: Option<Duration>,
+    /// Whether changes wait that long too, for a store that is late. `Knobs` in node/config.rs has the trade.
+    pub waits_for_store: bool,
     /// How long a shard's disks may stall before it is taken out of service, at the price of a
     /// rollback. Until then, and for ever if `None`, requests wait at the bounds.
     pub evict_stalled_after: Option<Duration>,
     /// The units of load a second above which even a worker with short turns is relieved of shards.
     /// With `None`, no worker is.
     pub balance_above: Option<u64>,
-    /// The shards of a worker with this much data each have a follower. If `None`, only moves have them.
-    pub follow_above_bytes: Option<u64>,
+    /// The shards of a worker with this much data each have a follower.
+    pub follow_above_bytes: u64,
     // The limit is off unless `max_memory` is set. `Knobs` in node/config.rs says what it gains,
     // why it is off and when to set it (journal/bug-E14a-uncommitted-work-is-not-counted.md).
     /// The limit on each node's data, if there is one.

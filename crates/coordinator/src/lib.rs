@@ -20,6 +20,7 @@ mod fallback;
 mod founding;
 mod leader;
 mod leaderless;
+mod leadership;
 mod log_checks;
 mod lost;
 mod members;
@@ -53,12 +54,13 @@ use tidemark_proto::{
 
 use self::abdications::Abdications;
 use self::colleagues::Colleagues;
-pub use self::config::{CoordinatorConfig, ETCD_BYTES_PER_SWAP};
+pub use self::config::{CoordinatorConfig, ETCD_BYTES_PER_SWAP, FOLLOW_ABOVE_BYTES};
 pub use self::fallback::FALL_BACK_AFTER;
 use self::fallback::Fallback;
 pub use self::leader::ALREADY_RUNNING;
 use self::leader::{Admission, Leader, SignsOfLife};
 use self::leaderless::Leaderless;
+pub use self::leadership::Leadership;
 use self::log_checks::LogChecks;
 pub use self::log_checks::advise_doing_without;
 pub use self::record::copies_on_record;
@@ -249,6 +251,7 @@ impl Coordinator {
         let mut leader = Leader::new(self.config.clone(), record, witnesses, vigil, now);
         self.last_reports.values().for_each(|last| leader.handle_last_reports(now.time, last));
         self.exchange.all().for_each(|saved| leader.handle_saved_reports(saved));
+        leader.doubt_silent_disks(now.time);
         if self.is_stopping {
             reached("coordinator: leads again, since no successor has");
             leader.resign(now.time);
@@ -306,7 +309,8 @@ impl Coordinator {
             }
             Role::Standby(_) => None,
             Role::Leader(leader) => {
-                leader.note_fallback(now.time, &self.fallback);
+                self.fallback.review_waiver(now.time, self.store_timing.is_too_slow(now.time));
+                leader.note_fallback(now.time, &self.fallback, &mut self.links);
                 leader.tick(now, &self.signs, &mut self.links);
                 if leader.hears_enough() {
                     self.abdications.note_hearing_enough(now.time);
@@ -496,7 +500,7 @@ impl Coordinator {
         }
     }
 
-    fn close(&mut self, link: Link) {
+    pub fn close(&mut self, link: Link) {
         self.held_back.remove(&link);
         self.questioned.remove(&link);
         self.links.close(link);

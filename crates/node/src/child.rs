@@ -25,12 +25,15 @@ use tidemark_coordinator::{CoordinatorConfig, CoordinatorStore, Site};
 use tidemark_dpr::{Incarnation, NodeId};
 use tidemark_gateway::{GatewayConfig, Home};
 use tidemark_membership::{LARGE_CLUSTER_WORKERS, Relay};
-use tidemark_proto::WorkerId;
+use tidemark_proto::{NameDigest, WorkerId};
 use tidemark_worker::{MarkFile, Tuning};
 
 use super::{Cluster, Machine, Role};
 use crate::access::{Credentials, Subscription, subscribe};
 use crate::addresses::Addresses;
+use crate::drivers::archive::archiver::{self, ArchiverOptions};
+use crate::drivers::archive::indexing::IndexingOptions;
+use crate::drivers::archive::unarchived;
 use crate::drivers::coordinator::{self, CoordinatorOptions};
 use crate::drivers::gateway::hosted::HostedOptions;
 use crate::drivers::gateway::{self, GatewayOptions};
@@ -39,8 +42,6 @@ use crate::membership::spawn_relay;
 use crate::stores::embedded::{EmbeddedError, EmbeddedStore};
 use crate::stores::etcd::{EtcdOptions, EtcdStore};
 
-/// A worker loads this much in about the time of a commit, so its shards need no followers.
-const FOLLOW_ABOVE_BYTES: u64 = 16 << 20;
 const MAX_DEFAULT_GATEWAY_THREADS: usize = 16;
 /// In cores.
 const LARGE_SHARE: usize = 16;
@@ -137,6 +138,7 @@ pub fn serve() -> Result<(), Failure> {
         Role::Worker(index) => serve_shards(&cluster, orders, index, tail),
         Role::Coordinator => coordinate(&cluster, orders.node),
         Role::Gateway => serve_redis(&cluster, orders.node),
+        Role::Archiver => upload(cluster, orders.node),
         Role::Supervisor => unreachable!("a supervisor starts no other"),
     }
 }
@@ -173,6 +175,10 @@ fn serve_shards(
         let relay = Relay::new(&cluster.coordinators(), cluster.config.settings().lease);
         spawn_relay(relay, listen, machine.ip, machine.source_ip(), &cluster.security())?;
     }
+    let dir = cluster.data_dir(orders.node);
+    if index == 0 {
+        unarchived::watch(dir.clone())?;
+    }
     let gateway = HostedOptions {
         home: Home::new(worker, machine.address(orders.role)),
         listen: machine.listen(orders.role),
@@ -204,7 +210,7 @@ fn serve_shards(
         coordinators: cluster.coordinators(),
         relays: cluster.relays_for(worker),
         lease: cluster.config.settings().lease,
-        dir: cluster.data_dir(orders.node),
+        dir,
         security: cluster.security(),
         tuning,
         tail,
@@ -251,13 +257,14 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         is_store_shared: !config.etcd.is_empty(),
         // The witnesses of `up` share a disk, so only the store shows if that has gone back.
         fall_back_after: (!cluster.is_local).then_some(tidemark_coordinator::FALL_BACK_AFTER),
+        waits_for_store: !config.tuning.pass_late_etcd,
         // A node's memory limit is shared evenly by its workers, so its shards must be too.
         balance_above: Some(config.tuning.balance_above.unwrap_or(u64::MAX))
             .filter(|&load| load > 0 && config.tuning.max_memory.is_none()),
         follow_above_bytes: config
             .tuning
-            .followers
-            .then(|| config.tuning.follow_above.map_or(FOLLOW_ABOVE_BYTES, |it| it.0)),
+            .follow_above
+            .map_or(tidemark_coordinator::FOLLOW_ABOVE_BYTES, |it| it.0),
         max_memory_bytes: config.tuning.max_memory.map(|limit| limit.0),
         evict_stalled_after: Some(evict_stalled_after).filter(|after| !after.is_zero()),
         min_checkpoint: Duration::from_millis(config.tuning.min_checkpoint_ms),
@@ -269,6 +276,8 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
         entropy: rand::random(),
     };
     let (listen, security) = (machine.listen(Role::Coordinator), cluster.security());
+    let (keep, name) = (cluster.config.archive_keep, NameDigest::of(&cluster.config.name));
+    let archive = cluster.config.archive.clone().map(|url| IndexingOptions { url, keep, name });
     let (found, new_colleagues) = channel();
     Addresses::follow(Arc::new(cluster.clone()), &[node], move |address| _ = found.send(address))?;
     Ok(coordinator::run(
@@ -278,10 +287,24 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
             advertised_ip: machine.ip,
             source_ip: machine.source_ip(),
             security,
+            archive,
         },
         store,
         new_colleagues,
     )?)
+}
+
+fn upload(cluster: Cluster, node: NodeId) -> Result<(), Failure> {
+    let options = ArchiverOptions {
+        url: cluster.config.archive.clone().expect("only a node with an archive has this role"),
+        name: NameDigest::of(&cluster.config.name),
+        node,
+        dir: cluster.data_dir(node),
+        source_ip: cluster.machine(node)?.source_ip(),
+        security: cluster.security(),
+    };
+    let addresses = Addresses::follow(Arc::new(cluster), &[node], drop)?;
+    Ok(archiver::run(options, || addresses.cluster().coordinators())?)
 }
 
 /// The store as a coordinator on `machine` uses it.

@@ -24,6 +24,7 @@ mod monitor;
 mod mount_note;
 mod names;
 mod processes;
+mod restart_orders;
 mod sealing_keys;
 pub mod stores;
 mod supervisor;
@@ -41,7 +42,8 @@ pub(crate) use child::open_store;
 pub use child::{serve, spawn_coordinator};
 pub use cluster::{Cluster, Machine, read_password};
 pub use config::{
-    Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, OnCrash, TlsPaths, require_local_path,
+    Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, OnCrash, TlsPaths, parse_span,
+    require_local_path,
 };
 pub use processes::{Process, ProcessList, State};
 use rustix::process::{Resource, getrlimit};
@@ -107,6 +109,8 @@ pub enum Role {
     Coordinator,
     Worker(u16),
     Gateway,
+    /// Only with an archive.
+    Archiver,
 }
 
 impl Role {
@@ -116,6 +120,7 @@ impl Role {
             Role::Coordinator => "coordinator",
             Role::Worker(_) => "worker",
             Role::Gateway => "gateway",
+            Role::Archiver => "archiver",
         }
     }
 }
@@ -130,6 +135,7 @@ impl fmt::Display for Role {
 }
 
 /// Runs one node's processes until SIGINT, SIGTERM or SIGHUP. They all log to standard error.
+/// On an order to restart, it stops them and runs this process's command again.
 pub fn run(config_file: &Path, node: NodeId, founds_unasked: bool) -> Result<(), NodeError> {
     let (mut cluster, name) = (Cluster::load(config_file)?, format!("node-{node}"));
     (cluster.founds_unasked, cluster.config_file) = (founds_unasked, Some(config_file.into()));

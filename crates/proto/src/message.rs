@@ -28,6 +28,7 @@ macro_rules! kinds {
     )*};
 }
 
+// The archive's messages have 30 and 31.
 kinds! {
     ClientToWorker = 1,
     TrustedToWorker = 2,
@@ -118,6 +119,8 @@ pub enum TrustedToWorker {
     Post(crate::Post),
     /// From an operator's command, and needs no `Hello`. It is answered by `Identity`.
     Identify,
+    /// From a supervisor, for its web page. It needs no `Hello` either.
+    Inspect,
     /// To the worker that feeds it.
     GatewayReport(GatewayReport),
     /// A gateway of this node, to the worker that feeds it: only a tunnel reaches this process.
@@ -143,6 +146,7 @@ pub enum WorkerToClient {
     Clients(u64, String),
     /// The `name` in the worker's config, and its cluster's id once it has a view.
     Identity(String, Option<ClusterId>),
+    Inspection(crate::Inspection),
     /// How long ago a cluster client listed the slots.
     ListingAge(u64, Duration),
     /// On a peer's feed: the whole cluster's, from a [`Census`] that has just come.
@@ -325,8 +329,9 @@ pub enum CoordinatorToCoordinator {
     /// It `is_alone` if its config has no other node.
     Colleague { cluster: ClusterId, address: SocketAddr, is_alone: bool },
     /// The leader's heartbeat to the other coordinators, which says how long its leases are. It `is_working` if
-    /// a swap has succeeded since the last, which their store may not show.
-    Leading { cluster: ClusterId, lease: Duration, is_working: bool },
+    /// a swap has succeeded since the last, which their store may not show. If `is_store_waived`, it announces
+    /// changes that its store lacks.
+    Leading { cluster: ClusterId, lease: Duration, is_working: bool, is_store_waived: bool },
     /// A standby on this node to the others, over and over: it has known no leader for a while.
     Leaderless(ClusterId, NodeId),
     /// A coordinator to the others, over and over: its claim of this term waits for the witnesses'

@@ -46,6 +46,7 @@ mod stops;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod vouching;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -53,8 +54,8 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
-    CloseCall, ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions, Detour,
-    DiskState, DisputeNote, Join, KeptOffer, LastReports, Lateness, Link, Links, NewStream,
+    ArchiveStatus, CloseCall, ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions,
+    Detour, DiskState, DisputeNote, Join, KeptOffer, LastReports, Lateness, Link, Links, NewStream,
     OperatorToCoordinator, ProgressReport, Revision, Risk, SavedReports, Show, Term, Verdict,
     WorkerId,
 };
@@ -82,7 +83,7 @@ use crate::members::nodes_at_work;
 use crate::record::Record;
 use crate::timing::QUIET_STORE;
 use crate::witnesses::Witnesses;
-use crate::{CoordinatorConfig, Swap};
+use crate::{CoordinatorConfig, Leadership, Swap};
 
 const ABDICATE_AFTER: Duration = Duration::from_secs(1);
 
@@ -134,14 +135,36 @@ impl Leader {
     }
 
     /// For one that [does without its store](crate::fallback).
-    pub fn note_fallback(&mut self, now: Time, fallback: &Fallback) {
-        let problem = fallback.problem(now);
-        if let (None, Some(problem)) = (&self.notes.store_problem, &problem) {
-            tracing::warn!("{problem}; going on with the witnesses alone");
+    pub fn note_fallback(&mut self, now: Time, fallback: &Fallback, links: &mut Links) {
+        let problem = fallback.problem(now).map(|it| (it, fallback.is_waived()));
+        if let Some((problem, is_waived)) = &problem
+            && self.notes.store_problem.as_ref().is_none_or(|old| old.1 != *is_waived)
+        {
+            let next = if *is_waived {
+                "going on with the witnesses alone"
+            } else {
+                "commits wait for it"
+            };
+            tracing::warn!("{problem}; {next}");
         }
         self.notes.store_problem = problem;
         self.publisher.marks.fewest = fallback.fewest_witnesses();
-        self.surveys.lacks_store = fallback.do_reads_fail();
+        self.surveys.lacks_store = fallback.may_be_out_of_reach();
+        if std::mem::replace(&mut self.cx.awaits_store, fallback.withholds())
+            && !fallback.withholds()
+        {
+            self.release_witnessed(now, links);
+        }
+    }
+
+    pub fn leadership(&self, now: Time) -> Leadership<'_> {
+        let Context { announced, view: decided, finder, .. } = &self.cx;
+        let (term, is_confirmed) = (self.publisher.term, self.is_confirmed(now));
+        Leadership { term, is_confirmed, announced, decided, positions: finder.positions() }
+    }
+
+    pub fn note_archive(&mut self, status: ArchiveStatus) {
+        self.notes.archive = Some(status);
     }
 
     pub fn note_whether_left(&mut self, has_left: bool) {
@@ -190,7 +213,7 @@ impl Leader {
     }
 
     pub fn is_outdone(&self) -> bool {
-        !self.stops.is_resigning() && self.surveys.is_outdone()
+        !self.stops.is_resigning() && self.surveys.is_outdone(&self.cx)
     }
 
     pub fn witnessed_term(&self) -> Term {
@@ -286,6 +309,7 @@ impl Leader {
         self.cx.review_soon();
         self.publisher.marks.handle_join(link, &join);
         self.cx.disks.handle_join(&join, &self.cx.finder);
+        vouching::handle_join(&mut self.cx, now, &join);
         self.cx.roster.join(now, link, join)
     }
 
@@ -321,6 +345,7 @@ impl Leader {
         if cx.view.layout.member(worker) != Some(member) {
             return report.renewal.iter().for_each(|_| links.send(link, &CoordinatorToNode::Noted));
         }
+        vouching::trust(cx, now, worker);
         if let Some(renewal) = report.renewal {
             let request = LeaseRequest { link, holder: member.incarnation, renewal, arrived: now };
             self.publisher.ask_for_lease(cx, now, worker, request, report.revision, links);
@@ -340,7 +365,7 @@ impl Leader {
         for &(gateway, age) in &report.gateways {
             self.notes.gateways.handle_report(now, gateway, age);
         }
-        report.readings.iter().for_each(|readings| self.notes.readings.add(readings));
+        report.readings.iter().for_each(|readings| self.notes.add_readings(readings));
         for (ended, counts) in std::mem::take(&mut report.lost) {
             self.publisher.lost.note(member.incarnation, ended, counts, cx.view.frontier.worldline);
         }
@@ -376,6 +401,11 @@ impl Leader {
 
     pub fn handle_last_reports(&mut self, now: Time, last: &LastReports) {
         self.commits.handle_last_reports(&mut self.cx, now, last);
+    }
+
+    /// Call it before any worker joins.
+    pub fn doubt_silent_disks(&mut self, now: Time) {
+        vouching::doubt_the_silent(&mut self.cx, now);
     }
 
     pub fn handle_saved_reports(&mut self, saved: &SavedReports) {
@@ -493,6 +523,7 @@ impl Leader {
         commits.count_connections(cx, links);
         cx.allowance.renew(now);
         self.feeds.send_views(cx, is_flushing, links);
+        vouching::review(cx, now);
         stops::finish_for_stopped_owners(cx, placer, now, rollbacks.is_under_way());
         if !rollbacks.is_under_way() {
             placer.hand_over_released(cx, now);
@@ -553,6 +584,7 @@ impl Leader {
 
     /// The next swap, if one is due. The previous one must have succeeded.
     pub fn poll_swap(&mut self, now: Time) -> Option<Swap> {
+        vouching::note_turn(&mut self.cx, now);
         self.commits.search(&mut self.cx, now);
         self.mirrors.record_streams(&mut self.cx);
         self.publisher.poll_swap(&mut self.cx, now, self.stops.is_resigning())

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use tidemark_dpr::{NodeId, Recovery, ShardId, Time, WorldLine};
 use tidemark_proto::problems::no_taker;
 use tidemark_proto::{
-    ClusterStatus, CoordinatorToOperator, CopyState, CopyStatus, Link, Links, NodeSet, Phase,
-    Readings, RollbackStatus, ShardState, ShardStatus, Stage, WorkerStatus,
+    ArchiveStatus, ClusterStatus, CoordinatorToOperator, CopyState, CopyStatus, Link, Links,
+    NodeSet, Phase, Readings, RollbackStatus, ShardState, ShardStatus, Stage, WorkerStatus,
 };
 
 use super::census::CensusTaker;
@@ -30,12 +30,25 @@ pub(super) const MAX_ROLLBACKS: usize = 16;
 /// What the leader keeps only to show it.
 #[derive(Default)]
 pub(super) struct Notes {
-    pub readings: Readings,
+    readings: Readings,
+    /// How many sessions each of the latest rollbacks took, by the world-line that it began.
+    sessions: BTreeMap<WorldLine, u64>,
     pub gateways: Gateways,
     pub census: CensusTaker,
     pub close_calls: CloseCalls,
-    /// What is wrong with the store, if it leads without that.
-    pub store_problem: Option<String>,
+    pub archive: Option<ArchiveStatus>,
+    /// What is wrong with the store, if it leads without that, and whether commits do without it too.
+    pub store_problem: Option<(String, bool)>,
+}
+
+impl Notes {
+    pub fn add_readings(&mut self, readings: &Readings) {
+        self.readings.add(readings);
+        self.sessions.extend([self.readings.last_rollback]);
+        if self.sessions.len() > MAX_ROLLBACKS {
+            self.sessions.pop_first();
+        }
+    }
 }
 
 /// All that a status is drawn from.
@@ -94,9 +107,14 @@ impl Reporter<'_> {
                 shard.problem = both.or_else(|| Some(why.clone()));
             }
         }
-        if let Some(problem) = &self.notes.store_problem {
+        if let Some((problem, is_waived)) = &self.notes.store_problem {
+            let state = if *is_waived {
+                "serving with the witnesses alone"
+            } else {
+                "commits wait for the store"
+            };
             for shard in &mut shards {
-                let own = shard.problem.as_deref().unwrap_or("serving with the witnesses alone");
+                let own = shard.problem.as_deref().unwrap_or(state);
                 shard.problem = Some(format!("{own}; {problem}"));
             }
         }
@@ -135,6 +153,7 @@ impl Reporter<'_> {
             nodes_up: NodeSet::new(&up),
             nodes_ready: NodeSet::new(&ready),
             keys: self.notes.census.total_keys(self.cx),
+            archive: self.notes.archive.clone(),
         }
     }
 
@@ -145,6 +164,9 @@ impl Reporter<'_> {
             worldline: ended.next(),
             at: recovery.at,
             cause: self.cx.rollback_causes.get(ended).cloned(),
+            lost_operations: self.lost.of(*ended, self.cx.announced.frontier.worldline),
+            sessions: (self.cx.rollback_causes.contains_key(ended))
+                .then(|| self.notes.sessions.get(&ended.next()).copied().unwrap_or(0)),
             failed_shards: ShardId::all(recovery.cut.shards())
                 .filter(|&it| recovery.has_failed(it))
                 .count(),

@@ -6,7 +6,7 @@ use tidemark_command::{CommandError, Database, SPECS, Spec};
 use super::encoding::encode;
 use super::keyword::{Keyword, integer};
 use super::refusal::Refusal;
-use super::transaction::is_whole_word;
+use super::transaction::{is_whole_word, name_words};
 use super::verb::{Verb, Words};
 use crate::resp::Writer;
 
@@ -16,7 +16,11 @@ pub const REDIS_VERSION: &str = "7.0.0";
 /// Name, arity and summary, as `COMMAND` gives them.
 const OWN: &[(&str, i32, &str)] = &[
     ("session", -2, "Runs a command in a session, or asks what the session has committed"),
-    ("chain", -4, "Runs writes on any slots, all or none. Each follows its count of words"),
+    (
+        "chain",
+        -4,
+        "Runs writes on any slots, all or none. Each follows its count of words. After ONCE key seconds, a repeat gets the first outcome",
+    ),
     ("multi", -1, "Starts a transaction on one slot"),
     ("exec", 1, "Runs the transaction as one operation"),
     ("discard", 1, "Drops the transaction"),
@@ -38,9 +42,11 @@ const OWN: &[(&str, i32, &str)] = &[
     ("select", 2, "Chooses a database: 0 is sharded, and each of 1 to 15 is on one shard"),
     ("quit", -1, "Closes the connection"),
     ("reset", 1, "Resets everything about the connection but its session"),
-    ("client", -2, "Names or describes this connection"),
+    ("client", -2, "Names this connection, or lists or ends connections"),
     ("command", -1, "Describes the commands"),
     ("info", -1, "Describes the gateway and the cluster"),
+    ("monitor", 1, "Shows the commands that this gateway takes, as many as it can spare time for"),
+    ("latency", -2, "Lists the seconds in which this gateway had slow answers or commits"),
     ("config", -2, "Reads settings"),
     ("cluster", -2, "Gives a key's slot, and on the cluster ports each slot's worker"),
     ("asking", 1, "Does nothing, since no worker sends ASK"),
@@ -195,6 +201,10 @@ fn write_keys(reply: &mut Writer, args: &[&[u8]]) -> Result<(), Refusal> {
         [name, _, _, inner @ ..] if Verb::named(name) == Verb::Session => inner,
         _ => args,
     };
+    if let Some([key, ..]) = name_words(args) {
+        reply.array(1).bulk(key);
+        return Ok(());
+    }
     let args =
         if args.first().is_some_and(|it| is_whole_word(it)) { first_of_whole(args) } else { args };
     let mut encoded = Vec::new();

@@ -6,22 +6,23 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use hyper::{Request, header};
 use serde_json::{Value, json};
+use tidemark_archive::Timestamp;
 use tidemark_dpr::{NodeId, ShardId};
 use tidemark_proto::{
-    ChainCounts, CloseCall, ClusterStatus, Mirroring, ShardStatus, WorkerId, WorkerMemory, Zone,
+    ArchiveStatus, ChainCounts, CloseCall, ClusterStatus, Mirroring, ShardStatus, WorkerId,
+    WorkerMemory, Zone,
 };
 use tidemark_runtime::Clock;
 
-use super::{ASK_TIMEOUT, Admin};
-use crate::http::{self, Endpoint};
-use crate::monitor::{MEANT_FOR, name_tag};
-use crate::{Cluster, Config, Machine, NodeError, Process, ProcessList, Role, State, up};
+use super::{Admin, supervisors};
+use crate::{Cluster, Config, NodeError, Process, ProcessList, Role, State, up};
 
 pub struct Report {
     /// Those that exist now.
     pub processes: Vec<Process>,
+    /// Those that should, and do not.
+    pub missing_processes: Vec<Process>,
     /// `None` if no coordinator answered. An older answer never stands in, since someone may have
     /// been told of a later commit.
     pub status: Option<ClusterStatus>,
@@ -54,7 +55,7 @@ impl Report {
             let is_member = |node: &NodeId| workers.iter().any(|it| it.worker.node == *node);
             draining.retain(|node| cluster.machines.contains_key(node) || is_member(node));
         }
-        let lists = http::runtime()?.block_on(ask_supervisors(cluster));
+        let lists = supervisors::ask_for_processes(cluster, cluster.machines.keys().copied())?;
         let (mut processes, mut silent) = (Vec::new(), Vec::new());
         for (node, list) in lists {
             match list {
@@ -105,8 +106,8 @@ impl Report {
             problems.push("the coordinator is still settling the shards".into());
         }
         problems.extend(status.iter().flat_map(|it| &it.full_workers).map(memory_problem));
-        processes.retain(|process| process.state != State::Gone);
-        Report { processes, status: status.ok(), problems }
+        let missing_processes = processes.extract_if(.., |it| it.state == State::Gone).collect();
+        Report { processes, missing_processes, status: status.ok(), problems }
     }
 
     pub fn is_healthy(&self) -> bool {
@@ -148,7 +149,13 @@ impl Report {
                 "node {node} is slow or keeps pausing, and takes no shards until it has been well for {seconds} s"
             )
         };
-        self.slow().into_iter().map(line).collect()
+        let archive = self.archive().and_then(|it| it.problem.as_ref());
+        let archive = archive.map(|problem| format!("the archive falls behind: {problem}"));
+        self.slow().into_iter().map(line).chain(archive).collect()
+    }
+
+    pub fn archive(&self) -> Option<&ArchiveStatus> {
+        self.status.as_ref()?.archive.as_ref()
     }
 
     /// The nodes that run each release. Their supervisors say so, even if the cluster refuses them.
@@ -219,6 +226,7 @@ impl Report {
             "last_rollback_sessions": status.map_or(0, ClusterStatus::last_rollback_sessions),
             "lease_ms": status.map(|status| status.settings.lease.as_millis() as u64),
             "close_calls": status.iter().flat_map(|it| it.close_calls()).map(close_call_json).collect::<Value>(),
+            "archive": self.archive().map(archive_json),
             "problems": self.problems,
             "processes": self.processes.iter().filter(|p| p.node.is_some()).map(process).collect::<Value>(),
             // `up` itself belongs to no node, and nothing restarts it.
@@ -226,6 +234,11 @@ impl Report {
             "shards": self.shards().iter().map(shard_json).collect::<Value>(),
         })
     }
+}
+
+fn archive_json(ArchiveStatus { cut, lag, problem }: &ArchiveStatus) -> Value {
+    let (cut, time) = cut.map(|(number, time)| (number, Timestamp(time).to_string())).unzip();
+    json!({ "cut": cut, "time": time, "lag_ms": lag.as_millis() as u64, "problem": problem })
 }
 
 fn close_call_json((node, call): (NodeId, CloseCall)) -> Value {
@@ -268,6 +281,8 @@ pub fn is_ready(node: NodeId, processes: &[Process], status: &ClusterStatus) -> 
 fn process_problem(process: &Process, status: Option<&ClusterStatus>) -> Option<String> {
     let name = process.name();
     match (process.state, &process.last_exit) {
+        // The archive is no part of health. Its own status says if it falls behind.
+        _ if process.role == Role::Archiver => {}
         (State::Gone, Some(why)) => {
             return Some(format!("{name} is not running; last time: {why}"));
         }
@@ -327,24 +342,4 @@ pub fn runs(shards: &[ShardId]) -> String {
         _ => run[0].to_string(),
     };
     shards.chunk_by(|a, b| a.0 + 1 == b.0).map(run).collect::<Vec<_>>().join(",")
-}
-
-async fn ask_supervisors(cluster: &Cluster) -> Vec<(NodeId, io::Result<Vec<Process>>)> {
-    let ask = |(&node, machine): (&NodeId, &Machine)| {
-        let url = format!("http://{}", machine.address(Role::Supervisor));
-        let request = Request::get("/processes")
-            .header(MEANT_FOR, name_tag(cluster))
-            .header(header::AUTHORIZATION, format!("Bearer {}", cluster.metrics_token()));
-        let asking = async move {
-            let mut endpoint = Endpoint::new(url.parse().map_err(io::Error::other)?, None, None);
-            let sending = endpoint.send(request.body("".into()).map_err(io::Error::other)?);
-            Ok(serde_json::from_slice(&tokio::time::timeout(ASK_TIMEOUT, sending).await??)?)
-        };
-        (node, tokio::spawn(asking))
-    };
-    let mut lists = Vec::new();
-    for (node, asking) in cluster.machines.iter().map(ask).collect::<Vec<_>>() {
-        lists.push((node, asking.await.unwrap_or_else(|error| Err(error.into()))));
-    }
-    lists
 }

@@ -62,6 +62,10 @@ fn cluster(registry: &mut Registry, status: &ClusterStatus, is_healthy: bool) {
     registry.register("last_rollback_sessions", "Those of them that the last rollback took", last);
     let unmirrored = ConstGauge::new(status.unmirrored_workers().len() as i64);
     registry.register("workers_without_mirror", "Workers that want one and lack it", unmirrored);
+    if let Some(archive) = &status.archive {
+        let lag = ConstGauge::new(archive.lag.as_secs_f64());
+        registry.register("archive_lag_seconds", "The age of the archive's newest cut", lag);
+    }
     let down = status.workers.iter().filter(|worker| !worker.is_up);
     let down = down.filter(|down| !status.draining.contains(&down.worker.node)).count();
     registry.register(
@@ -82,6 +86,7 @@ fn memory(registry: &mut Registry, workers: &[WorkerStatus]) {
     };
     gauge("worker_memory_bytes", "What counts toward its limit", |it| Some(it.used_bytes));
     gauge("worker_memory_limit_bytes", "Its share of max_memory, if set", |it| it.limit_bytes);
+    gauge("worker_resident_bytes", "All that its process has in memory", |it| it.resident_bytes);
     gauge("worker_followed_bytes", "What its followers take besides", |it| Some(it.followed_bytes));
     gauge("worker_memory_full", "Whether it is at that limit", |it| Some(it.is_full.into()));
 }

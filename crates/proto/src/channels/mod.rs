@@ -15,6 +15,7 @@
 //! 6. A trunk on which channels are forwarded is *gathered*: it is written only in [`rounds`].
 
 mod envelope;
+mod hop_choice;
 mod receiving;
 mod rounds;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Incarnation, Time};
 
 use self::envelope::{Envelope, take_run};
+pub use self::hop_choice::{HopChoice, HopLimits, Traffic};
 pub use self::receiving::{Arrival, ToForward};
 use self::rounds::Rounds;
 use self::trunk::{Holder, Origin, Place, Trunk};
@@ -154,6 +156,11 @@ impl Channels {
         if self.rounds.next_deadline().is_some_and(|due| due <= now) {
             self.write_round(now, links);
         }
+    }
+
+    /// For a worker, before each round. From then on rounds take this long for each packet in them.
+    pub fn space_packets(&mut self, each: Duration) {
+        self.rounds.follow(each * self.rounds.waiting.len() as u32);
     }
 
     /// When to [`tick`](Self::tick) and [`poll_broken`](Self::poll_broken).

@@ -7,7 +7,8 @@ use tidemark_dpr::TombstoneLimits;
 use tidemark_log::{Limits, SharedLogLimits};
 use tidemark_node::OnCrash;
 use tidemark_proto::Settings;
-use tidemark_worker::{GrantLimits, HopLimits, Tuning, WindowLimits};
+use tidemark_proto::channels::HopLimits;
+use tidemark_worker::{GrantLimits, Tuning, WindowLimits};
 
 use super::dice::Dice;
 use super::run::LONGEST_COMMIT;
@@ -38,8 +39,8 @@ pub struct Shape {
     // Stories have none unless they ask, since most need a rollback to undo something
     // (journal/297-mirrors-by-default.md).
     pub has_mirrors: bool,
-    // Stories have none unless they ask, since many expect a shard to stay on its node
-    // (journal/840-followers.md). Two random seeds in three have them.
+    /// Whether a worker's shards have followers however little data it has. Otherwise the default
+    /// applies, which few stories reach. Two random seeds in three set it.
     pub has_followers: bool,
     /// With more than one, their store is shared.
     pub coordinators: usize,
@@ -54,6 +55,8 @@ pub struct Shape {
     pub is_large: bool,
     /// Whether a coordinator may do without a shared store, as it may unless it runs under `up`.
     pub may_fall_back: bool,
+    /// Whether changes wait for a late store, as they do without `pass_late_etcd`.
+    pub waits_for_store: bool,
     /// One seed in three has so few that its small commits are too heavy for a shared store.
     pub store_bytes_per_swap: usize,
     // This tests that moves respect a memory limit
@@ -147,6 +150,7 @@ impl Shape {
             balance_above: dice.pick(&[None, Some(1), Some(1)]),
             is_large: false,
             may_fall_back: true,
+            waits_for_store: true,
             store_bytes_per_swap: tidemark_coordinator::ETCD_BYTES_PER_SWAP,
             room_for_moves: None,
             has_path_checks: false,
@@ -204,8 +208,7 @@ impl Shape {
         tuning.mirrors = self.has_mirrors;
         if self.has_two_hops {
             let (period, workers) = (dice.millis(20..200), dice.pick(&[2, 2, 4]));
-            tuning.hops =
-                HopLimits { period, clients: 1, workers, packets_per_s: 0, busy_percent: 0 };
+            tuning.hops = HopLimits { period, ends: 1, workers, packets_per_s: 0, busy_percent: 0 };
         }
         if self.forgets_tombstones() {
             tuning.tombstones = TombstoneLimits { min_life: dice.millis(1..100), spare_bytes: 0 };
