@@ -64,7 +64,7 @@ impl DiskThreads {
         let threads = DiskThreads { tasks, results, shared: shared.clone() };
         thread::Builder::new().name("disks".to_owned()).spawn(move || {
             tidemark_runtime::cores::mark_as_background();
-            while let Ok(first) = batches.recv() {
+            while let Some(first) = tidemark_dpr::trace::receive(&batches, 10) {
                 let mut pool = shared.pool();
                 for task in first.into_iter().chain(batches.try_iter().flatten()) {
                     pool.disks.handle_task(task);
