@@ -49,8 +49,11 @@ one more upload of all the data when a single shard is given up.
   read once for an order, and the same cluster ends a gap in 12 s.
 - **Snapshots were ordered by shard,** so with a short `archive_keep` the last shards never got their turn. The oldest wish now goes first.
 - **A free number was taken for the end of the index.** A reader renamed the directory away for 4 s, as an unmount would. The leader wrote into the bare
-  mount point, passed a promoted standby's mark, and went on serving. An append now needs the claim, and the very entry before it. A leader that *starts*
-  on a bare mount point cannot tell it from a new URL, and begins an archive there until the real one is back.
+  mount point, passed a promoted standby's mark, and went on serving. An append now needs the claim, and the very entry before it.
+- **A leader that started on a bare mount point began a second archive there,** so it would never see a mark. The leader now tells every node of its claim, and each
+  keeps a hash of the cluster and URL in its file `archives`. A free URL is claimed only once every owner, and most nodes with a copy, have said that they have no such note.
+  A note of the leader's own would miss a node that never had the mount. The record would be surer, but is a stored format. Asking delays a new archive by up to a second.
+  That lost a new cluster's first changes in a crash (a test in `moments.rs` failed), so the leader that founds a cluster does not ask.
 - **An archive could begin in a backup's directory,** and `restore` then took its empty index. That URL is now refused.
 - **Giving up a shard raises no version,** so "announced" could not be told by progress alone. The sampler looks at its epoch.
 
@@ -61,6 +64,7 @@ reserved id when it sees the mark, and nothing reopens that.
 
 The first `--undo` looked for a mark and then reopened. A reader ran it while a switchover waited for a dead follower: both succeeded, and 188 durable
 writes were lost. The two now meet in the index, as `node/backup/switchover.rs` describes.
+It also skipped that meeting if its config had no `archive`, or another cluster's, and so reopened after a mark that the leader had yet to see. It now refuses.
 
 With the main job's mix at 500,000 operations a second, from 128 shards to 200, the service was closed for 0.49, 0.71 and 0.61 s: from the last
 `INCR` answered to the first `GET` on the standby. That was on a busy machine, with three workers on each side and the archive in memory.

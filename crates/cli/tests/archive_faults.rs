@@ -267,3 +267,38 @@ fn a_shard_that_is_given_up_leaves_a_gap_and_is_then_archived_as_empty() {
     assert_eq!(gaps(&cluster), 1);
     assert_restores(&cluster, [count, 2 * count, 2 * count, 2 * count]);
 }
+
+#[test]
+fn a_leader_that_starts_on_a_bare_mount_point_begins_no_second_archive() {
+    let mut cluster = up(Cluster::stopped(), "--nodes 3 --workers 3");
+    let (mount_point, away) = (archive(&cluster), cluster.scratch().join("away"));
+    churn(&cluster, 1);
+    cluster.stop();
+    fs::rename(&mount_point, &away).unwrap();
+    fs::create_dir(&mount_point).unwrap();
+    // As if the leader's node were new, so that only the others know of the archive.
+    let _ = fs::remove_file(cluster.dir().join("node-0/archives"));
+    let start_without_it = |cluster: &mut Cluster| {
+        cluster.start("");
+        eventually("the archive to be missed", || {
+            assert_eq!(fs::read_dir(&mount_point).unwrap().count(), 0, "a second archive");
+            cluster.status().0["archive"]["problem"].to_string().contains("mount it again")
+        });
+    };
+    start_without_it(&mut cluster);
+    let count = churn(&cluster, 1);
+    fs::rename(&away, &mount_point).unwrap();
+    catch_up(&cluster);
+    assert_eq!(gaps(&cluster), 0);
+    assert_restores(&cluster, [count; SHARDS]);
+
+    // One that has really been deleted is followed by a new URL.
+    cluster.stop();
+    fs::remove_dir_all(&mount_point).unwrap();
+    fs::create_dir(&mount_point).unwrap();
+    start_without_it(&mut cluster);
+    cluster.stop();
+    cluster.start(&format!("--archive {}", away.display()));
+    catch_up(&cluster);
+    assert_eq!(restored(away.to_str().unwrap(), Vec::new()), [count; SHARDS]);
+}

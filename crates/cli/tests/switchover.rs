@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::thread;
+use std::{fs, thread};
 
 use common::*;
 
@@ -130,5 +130,34 @@ fn a_promotion_closes_the_old_cluster_and_a_standby_that_lags_closes_nothing() {
     signal(pair.follower.pid(), Signal::CONT);
     run(&pair.standby, "promote").unwrap();
     pair.wait_until_old_says("closed to clients for good");
+    assert!(pair.old.connect().call::<()>("SET late 1").is_err());
+}
+
+#[test]
+fn an_undo_whose_config_does_not_name_the_clusters_archive_reopens_nothing() {
+    let (pair, other) = (Pair::start("--workers 1"), Pair::start("--workers 1"));
+    signal(pair.old.status().pids("archiver")[0], Signal::STOP);
+    pair.old.connect().count(SHARDS);
+    let switchover = Running::spawn(pair.old.command(&pair.switchover()));
+    pair.wait_until_old_says("for a switchover");
+    drop(switchover);
+    // The mark is added where the old leader cannot see it.
+    signal(pair.follower.pid(), Signal::KILL);
+    let away = format!("{}-away", pair.url);
+    fs::rename(&pair.url, &away).unwrap();
+    run(&pair.standby, &format!("promote {away}")).unwrap();
+
+    let file = pair.old.dir().join("cluster.toml");
+    let config = fs::read_to_string(&file).unwrap();
+    let without = Vec::from_iter(config.lines().filter(|it| !it.contains(&pair.url))).join("\n");
+    for (config, words) in [
+        (without, "does not name"),
+        (config.replace(&pair.url, &other.url), "does not name"),
+        (config.replace(&pair.url, &away), "has been promoted"),
+    ] {
+        fs::write(&file, config).unwrap();
+        let refusal = run(&pair.old, "switchover --undo").unwrap_err();
+        assert!(refusal.contains(words), "{refusal}");
+    }
     assert!(pair.old.connect().call::<()>("SET late 1").is_err());
 }

@@ -11,6 +11,7 @@ use tidemark_dpr::{ClusterId, NodeId, ShardId, Time, WallTime};
 use tidemark_proto::ArchiveStatus;
 
 use super::chain::{Chain, is_empty};
+use super::claims::Claim;
 use super::messages::{Order, Outcome, Progress, Serial, Span};
 use super::orders::{Cluster, Orders, Stored};
 use super::requests::{Found, Reply, Request};
@@ -36,6 +37,7 @@ pub struct Indexer {
     id: u64,
     keep: Duration,
     phase: Phase,
+    claim: Claim,
     tip: Tip,
     queue: VecDeque<Cut>,
     last_serial: Serial,
@@ -93,6 +95,7 @@ impl Indexer {
             id,
             keep,
             phase: Phase::Opening,
+            claim: Claim::Unknown,
             tip: Tip::default(),
             queue: VecDeque::new(),
             last_serial: Serial(0),
@@ -105,6 +108,15 @@ impl Indexer {
             unchecked: 0,
             began: now,
         }
+    }
+
+    /// What the nodes' notes say. A claim that is known to have been made stays so.
+    pub fn note_claim(&mut self, claim: Claim) {
+        self.claim = self.claim.max(claim);
+    }
+
+    pub fn has_claimed(&self) -> bool {
+        self.claim == Claim::Made
     }
 
     pub fn handle_sample(&mut self, sample: Sample) {
@@ -163,6 +175,7 @@ impl Indexer {
     }
 
     pub fn handle_reply(&mut self, now: Time, reply: Reply, cluster: &impl Cluster) {
+        let is_unclaimed = matches!(reply, Reply::Opened(Ok(Found::Unclaimed)));
         let result = match reply {
             Reply::Expired(unchecked) => {
                 (self.expiry.1, self.unchecked) = (false, unchecked.unwrap_or(0));
@@ -181,6 +194,7 @@ impl Indexer {
         };
         let pause = match (&result, &self.phase) {
             (Err(_), _) => RETRY_AFTER,
+            _ if is_unclaimed => RETRY_AFTER,
             (_, Phase::Refused { .. }) => REOPEN_AFTER,
             _ => Duration::ZERO,
         };
@@ -207,7 +221,7 @@ impl Indexer {
         let free_at = self.ask_at.filter(|at| now >= *at)?;
         let request = match self.phase {
             Phase::Opening | Phase::Refused { .. } => {
-                Request::Open { cluster: cluster.id(), was_claimed: self.tip.number > 0 }
+                Request::Open { cluster: cluster.id(), claim: self.claim }
             }
             _ => {
                 self.appending = self.appending.take().or_else(|| self.next_entry(cluster.id()));
@@ -248,6 +262,9 @@ impl Indexer {
     }
 
     fn waits_for(&self) -> String {
+        if self.claim == Claim::Unknown {
+            return "it waits for its store, or for the nodes to say whether its URL is new".into();
+        }
         let Some(Cut { serial, sample, runs }) = self.queue.front() else {
             return "the leader can commit no cut in which every shard ends a version".into();
         };
@@ -280,10 +297,15 @@ impl Indexer {
             reached("archive: its index is another history's");
             Phase::Refused { why: format!("{why}; give `archive` a new URL"), is_sure }
         };
-        let Found::Ours { last, mut entries } = found else {
-            self.tip = Tip::default();
-            return self.enter(refuse("the URL holds a backup, or another cluster's archive"));
+        let (last, mut entries) = match found {
+            Found::Ours { last, entries } => (last, entries),
+            Found::Unclaimed => return,
+            Found::Foreign => {
+                self.tip = Tip::default();
+                return self.enter(refuse("the URL holds a backup, or another cluster's archive"));
+            }
         };
+        self.claim = Claim::Made;
         let is_promoted = entries.iter().any(|it| matches!(it.body, Body::Promoted { .. }));
         let is_gap = |it: &Entry| it.number == last && matches!(it.body, Body::Gap { .. });
         let is_closed = last == 0 || entries.iter().any(is_gap);

@@ -6,7 +6,7 @@
 //!    is ever stored that is uncommitted, or that a rollback or a mirror has made a sibling of the log.
 //! 4. Once all of a cut is stored, it is appended to the index, if that number is still free.
 //!
-//! No worker takes part, and uploaders remember nothing, so a new leader only reads the last entry.
+//! No worker takes part, and uploaders remember no progress, so a new leader only reads the last entry.
 //! A file that a copy removes is kept until a cut that was taken afterwards is in the index.
 //! If some block is on no node, the index gets a gap, and every shard starts again from a snapshot.
 //!
@@ -17,10 +17,12 @@
 //! | `chain` | When a shard gets a snapshot | no |
 //! | `orders` | Which node is asked for what, and when a block counts as lost | no |
 //! | `releases` | When a node may delete a removed file | no |
+//! | `claims` | Whether a free URL is new, or an archive that is away | yes |
 //! | `uploader` | Carries out an order | yes |
 //! | `requests` | The indexer's reads and writes of the index, and deleting what is too old | yes |
 
 mod chain;
+mod claims;
 mod indexer;
 mod messages;
 mod orders;
@@ -31,6 +33,7 @@ mod sampler;
 mod tests;
 mod uploader;
 
+pub use claims::{Claim, ClaimNote};
 pub use indexer::Indexer;
 pub use messages::{Order, Task, ToIndexer, ToUploader};
 pub use releases::Releases;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, WallTime};
 
+use super::claims::Claim;
 use crate::error::Result;
 use crate::{ArchiveError, ArchivedCut, Body, Bucket, Entry, Index, ObjectId};
 
@@ -18,9 +19,9 @@ const CHECKED_ENTRIES: u64 = 600;
 
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// Reads the end of the index, and claims the URL if it is free. But one that `was_claimed` and is free
-    /// again is more likely a directory that has been unmounted.
-    Open { cluster: ClusterId, was_claimed: bool },
+    /// Reads the end of the index, and claims the URL if it is free and the cluster never has. One that
+    /// is free again is more likely a directory that is not mounted.
+    Open { cluster: ClusterId, claim: Claim },
     /// With the time of the entry that it follows, unless it may follow any.
     Append(Entry, Option<WallTime>),
     /// Asks whether another has taken this number, while there is nothing to append.
@@ -48,6 +49,8 @@ pub enum Found {
         entries: Vec<Entry>,
     },
     Foreign,
+    /// The URL is free, and it is not yet known whether it always was.
+    Unclaimed,
 }
 
 impl Request {
@@ -55,8 +58,8 @@ impl Request {
     pub fn run(self, index: Result<Index>) -> Reply {
         let words = |error: ArchiveError| error.to_string();
         match self {
-            Request::Open { cluster, was_claimed } => {
-                Reply::Opened(index.and_then(|it| open(&it, cluster, was_claimed)).map_err(words))
+            Request::Open { cluster, claim } => {
+                Reply::Opened(index.and_then(|it| open(&it, cluster, claim)).map_err(words))
             }
             Request::Append(entry, after) => {
                 Reply::Appended(index.and_then(|it| append(&it, &entry, after)).map_err(words))
@@ -92,8 +95,7 @@ fn claim(bucket: &Bucket, cluster: ClusterId) -> Result<bool> {
 }
 
 fn require_claim(bucket: &Bucket) -> Result<()> {
-    let why =
-        "the archive is gone; mount it again, or restart the leader to begin a new one".into();
+    let why = "the archive is gone; mount it again, or give `archive` a new URL".into();
     bucket.get(CLAIM)?.map(drop).ok_or(ArchiveError::Store { place: bucket.url().to_string(), why })
 }
 
@@ -109,9 +111,11 @@ fn append(index: &Index, entry: &Entry, after: Option<WallTime>) -> Result<bool>
     Ok(follows && index.append(entry)?)
 }
 
-fn open(index: &Index, cluster: ClusterId, was_claimed: bool) -> Result<Found> {
-    if was_claimed {
-        require_claim(index.bucket())?;
+fn open(index: &Index, cluster: ClusterId, earlier: Claim) -> Result<Found> {
+    match earlier {
+        Claim::Made => require_claim(index.bucket())?,
+        Claim::Unknown if index.bucket().get(CLAIM)?.is_none() => return Ok(Found::Unclaimed),
+        _ => {}
     }
     let (last, mut entries) = (index.last()?.unwrap_or(0), Vec::new());
     for number in (last.saturating_sub(MAX_LOOK_BACK) + 1..=last).rev() {
@@ -121,7 +125,8 @@ fn open(index: &Index, cluster: ClusterId, was_claimed: bool) -> Result<Found> {
         }
     }
     let is_ours = |it: &Entry| it.cluster == cluster || matches!(it.body, Body::Promoted { .. });
-    let is_ours = entries.iter().all(is_ours) && claim(index.bucket(), cluster)?;
+    let hold = if earlier == Claim::NeverMade { claim } else { is_claimed_by };
+    let is_ours = entries.iter().all(is_ours) && hold(index.bucket(), cluster)?;
     Ok(if is_ours { Found::Ours { last, entries } } else { Found::Foreign })
 }
 

@@ -146,7 +146,8 @@ impl World {
         }
         self.known.eras.push(EraId(self.rng.random()));
         self.skew_ms = self.rng.random_range(0..3000);
-        let indexer = Indexer::new(self.rng.random(), KEEP, self.now().1);
+        let mut indexer = Indexer::new(self.rng.random(), KEEP, self.now().1);
+        indexer.note_claim(super::Claim::NeverMade);
         let (noted, requests, orders, deposed) = Default::default();
         let known = self.known.clone();
         self.leaders.push(Leader { known, indexer, noted, requests, orders, deposed });

@@ -71,6 +71,11 @@ pub enum BackupError {
     OtherArchive,
     #[error("the cluster has no `archive`, so no standby can follow it")]
     NothingToFollow,
+    #[error(
+        "nothing was reopened, since the config does not name this cluster's archive, which shows \
+         whether a standby has been promoted; give it the `archive` that the cluster runs with"
+    )]
+    NotItsArchive,
     #[error("nothing was closed, since {0}")]
     TooEarlyToSwitch(String),
     #[error(

@@ -15,6 +15,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use tidemark_archive::{Body, Bucket, CutLabel, Index};
+use tidemark_dpr::ClusterId;
 use tidemark_proto::{RestoreId, RestoreStep};
 
 use super::shards::status;
@@ -69,22 +70,30 @@ pub fn switch_over(
 /// Reopens a cluster that a switchover has closed. Says whether it was closed.
 pub fn undo_switchover(old: &Cluster) -> Result<bool, BackupError> {
     let mut visitor = Target::connect(old, None)?;
-    let index = old.config.archive.as_ref().map(Bucket::open).transpose()?.map(Index::new);
     match visitor.restore().map(|it| it.id) {
         Some(RestoreId::REPLACED) => return Err(BackupError::Promoted),
         Some(id) if id.is_of_switchover() => {}
         Some(_) => return Err(BackupError::Restoring),
         None => return Ok(false),
     }
+    let index = own_index(old, visitor.cluster())?;
     let mut target = Target::connect(old, Some(RestoreId::of_switchover(rand::random())))?;
     target.step(RestoreStep::Close).map_err(stopped)?;
-    if let Some(index) = index
-        && index.end()?.cluster == visitor.cluster()
-        && !index.fence()?
-    {
+    if !index.fence()? {
         return Err(BackupError::Promoted);
     }
     target.step(RestoreStep::Open).map(|()| true).map_err(stopped)
+}
+
+/// The config's index, if it is this cluster's, and has the last cut that the leader knows of.
+fn own_index(old: &Cluster, id: ClusterId) -> Result<Index, BackupError> {
+    let url = old.config.archive.as_ref().ok_or(BackupError::NotItsArchive)?;
+    let index = Index::new(Bucket::open(url)?);
+    let has_cut = match status(old)?.archive.and_then(|it| it.cut) {
+        Some((number, time)) => index.get(number)?.is_some_and(|it| it.time == time),
+        None => true,
+    };
+    if has_cut && index.end()?.cluster == id { Ok(index) } else { Err(BackupError::NotItsArchive) }
 }
 
 fn stopped(why: impl ToString) -> BackupError {

@@ -1,13 +1,15 @@
 //! Runs the archive's [`Indexer`] in a coordinator's event loop. Two threads wait on the store for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 use std::{io, thread};
 
 use mio::Waker;
-use tidemark_archive::writer::{Indexer, Reply, Request, Sampler, ToIndexer, ToUploader};
+use tidemark_archive::writer::{
+    Claim, ClaimNote, Indexer, Reply, Request, Sampler, ToIndexer, ToUploader,
+};
 use tidemark_archive::{Bucket, Index, Url};
 use tidemark_coordinator::Coordinator;
 use tidemark_dpr::{NodeId, Now, Time};
@@ -43,6 +45,9 @@ struct Leading {
     indexer: Indexer,
     /// Each archiver's link, and when it last polled.
     archivers: BTreeMap<NodeId, (Link, Time)>,
+    note: ClaimNote,
+    /// The nodes that have said that they lack that note, and have not been sent it since.
+    without_note: BTreeSet<NodeId>,
     problem: Option<String>,
 }
 
@@ -76,7 +81,12 @@ impl Indexing {
     ) {
         match (message, &mut self.leading) {
             (ToIndexer::Poll { name, .. }, _) if name != self.options.name => {}
-            (ToIndexer::Poll { node, number, unarchived, .. }, Some(leading)) => {
+            (ToIndexer::Poll { node, number, unarchived, claims, .. }, Some(leading)) => {
+                match claims.map(|it| it.contains(&leading.note)) {
+                    Some(true) => leading.indexer.note_claim(Claim::Made),
+                    Some(false) => _ = leading.without_note.insert(node),
+                    None => {}
+                }
                 let old = leading.archivers.insert(node, (link, now));
                 if let Some((old, _)) = old.filter(|(old, _)| *old != link) {
                     leading.indexer.handle_gone(node);
@@ -108,9 +118,11 @@ impl Indexing {
             sampler: Sampler::default(),
             indexer: Indexer::new(rand::random(), self.options.keep, now.wall),
             archivers: BTreeMap::new(),
+            note: ClaimNote::of(cluster.cluster, &self.options.url),
+            without_note: BTreeSet::new(),
             problem: None,
         });
-        let Leading { sampler, indexer, archivers, .. } = leading;
+        let Leading { sampler, indexer, archivers, note, without_note, .. } = leading;
         // One that may have been deposed would list an old cut at a new time.
         if leadership.is_confirmed
             && let Some(sample) =
@@ -126,12 +138,22 @@ impl Indexing {
             return;
         }
         self.turn_at = now.time + TURN_EVERY;
+        if !indexer.has_claimed() {
+            indexer.note_claim(Claim::unless_noted(cluster, |it| without_note.contains(&it)));
+        }
         while let Some(request) = indexer.poll_request(now.time, cluster) {
             let is_expiry = matches!(request, Request::Expire { .. });
             let thread = if is_expiry { &self.expiry } else { &self.index };
             thread.send((term, request)).expect("its thread lives as long as the process");
         }
-        for (node, order) in indexer.poll_orders(now.time, cluster) {
+        let orders = indexer.poll_orders(now.time, cluster);
+        // Before any order, so that a node has its note before it uploads.
+        if indexer.has_claimed() {
+            let links =
+                std::mem::take(without_note).into_iter().filter_map(|it| archivers.get(&it));
+            links.for_each(|it| coordinator.links().send(it.0, &ToUploader::Claimed(*note)));
+        }
+        for (node, order) in orders {
             coordinator.links().send(archivers[&node].0, &ToUploader::Order(order));
         }
         archivers.retain(|&node, &mut (link, polled_at)| {
