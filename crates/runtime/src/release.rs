@@ -35,7 +35,7 @@ impl Release {
         &THIS
     }
 
-    /// Lets a test have a release that does not exist yet, with `TIDEMARK_STAND_IN="0.4.0 12 true"`.
+    /// Lets a test have a release that does not exist yet, with `TIDEMARK_STAND_IN="0.5.0 16 true"`.
     /// A release build ignores it.
     fn stand_in() -> Option<Release> {
         let text = std::env::var("TIDEMARK_STAND_IN").ok().filter(|_| cfg!(debug_assertions))?;
