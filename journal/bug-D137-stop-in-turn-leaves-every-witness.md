@@ -31,3 +31,5 @@ The independent check of the leader and its witnesses found it on 3dcb6e1e.
 - **Proposed fix:** do not count the nodes that the record lists as `stopped` toward a leader's isolation.
 
 **Test.** `D137_a_new_leader_gives_way_just_before_the_last_stop.py` in `tests/bugs/cases`.
+
+**What to do.** Stop the nodes together.

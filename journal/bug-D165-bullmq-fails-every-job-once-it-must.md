@@ -32,3 +32,5 @@ No bound would cure it. The script is one atomic operation, and every commit in 
 The case now has 200,000 jobs, so that its verdict does not depend on the machine's speed. `a_script_that_deletes_keys_may_do_up_to_twice_the_work` and `a_script_that_leaves_fewer_keys_may_take_up_to_twice_the_time` guard the first 100,000.
 
 **Test.** `D165_bullmq_fails_every_job_once_it_must_trim.py` in `tests/bugs/cases`.
+
+**What to do.** Call `queue.clean` first.

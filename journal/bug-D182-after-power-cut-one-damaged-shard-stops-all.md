@@ -13,3 +13,5 @@
 A later check also saw that, with one copy, the damaged node's own sound shards often stay out of service. The case does not look at those.
 
 **Test.** `D182_after_a_power_cut_one_damaged_shard_stops_all.py` in `tests/bugs/cases`.
+
+**What to do.** Follow what `status` says of the damaged shard.

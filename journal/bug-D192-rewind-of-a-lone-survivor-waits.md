@@ -10,3 +10,5 @@
 Refusing such a rewind would have made the guide's steps fail. Marking the nodes as drained would not have helped, since they still hold copies.
 
 **Test.** `D192_rewind_of_a_lone_survivor_waits_for_deleted_nodes.py` in `tests/bugs/cases`.
+
+**What to do.** Add the replacements to the config, and rewind again.

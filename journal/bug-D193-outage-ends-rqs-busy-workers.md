@@ -16,3 +16,5 @@
 A repeated write could take a second job or queue one twice, with no sign. The error leaves the job among the failed ones. A longer `op_timeout_ms` has the same flaw, so the manual does not advise it.
 
 **Test.** `D193_an_outage_ends_rqs_busy_workers.py` in `tests/bugs/cases`.
+
+**What to do.** Run workers under a supervisor, and queue the failed jobs again.

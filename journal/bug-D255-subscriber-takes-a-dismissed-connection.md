@@ -12,3 +12,5 @@
 But a pipeline whose end is delayed would then time out, and be sent again.
 
 **Test.** `D255_a_subscriber_takes_a_connection_whose_halt_has_ended.py` in `tests/bugs/cases`.
+
+**What to do.** Give subscribers a client of their own.

@@ -10,3 +10,5 @@
 **Why it is open.** Disconnecting anyway let a credit run without its debit, which is worse.
 
 **Test.** `D256_node_redis_with_long_commands_stays_halted.py` in `tests/bugs/cases`.
+
+**What to do.** Reconnect after `HALTED`, or use the durable port.

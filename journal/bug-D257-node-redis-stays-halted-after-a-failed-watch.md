@@ -10,3 +10,5 @@
 **Why it is open.** Both programs have sent the same bytes, and a disconnection would leave the careless one's transaction unguarded.
 
 **Test.** `D257_node_redis_stays_halted_after_a_failed_watch.py` in `tests/bugs/cases`.
+
+**What to do.** Send `UNWATCH`.

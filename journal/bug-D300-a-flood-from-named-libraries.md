@@ -12,3 +12,5 @@ With pipelines that never end, that takes nearly all of its thread.
 Once every command of a pipeline from some point on is refused, the rest could be counted and discarded without being parsed twice, and its errors written only as they are read. That was not tried.
 
 **Test.** `a_flood_on_the_durable_port_from_libraries_with_a_timeout_is_only_slowed`, in `crates/gateway/tests/gateway/flood.rs`, is expected to fail.
+
+**What to do.** Keep pipelines short.

@@ -18,3 +18,5 @@ The throttle begins only after 200 ms of delays over 60 ms. Why 300 and 400 name
 Neither helps with the first burst, which only pacing the log at its sender, or a network that honours marks, would.
 
 **Test.** `a_full_link_costs_no_rollback_with_a_short_lease` is expected to fail.
+
+**What to do.** Shorten the lease only where links never fill. Nothing committed is lost.

@@ -29,3 +29,5 @@ So the bug needs a disk on which no snapshot fits when the removals begin, as af
 **What to do.** Delete whole keys, or give the disk more room.
 
 The first scene, in `D59_removals_from_every_shard_of_an_outgrown_disk_stall.py`, had seemed to hold. On a busy machine its `ZPOPMIN` then stalled half way, so it is marked too.
+
+Blocking pops can stall in the same way. Beside mass expiry, such a stream has also filled an outgrown disk, which cost a rollback.

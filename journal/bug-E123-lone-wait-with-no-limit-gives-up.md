@@ -26,3 +26,5 @@ Sending the reply a byte at a time would keep redis-py waiting, but its first by
 
 **Tests.** `E123_a_lone_wait_gives_up_after_a_large_write.py` in `tests/bugs/cases` now holds, and `a_wait_after_large_writes_has_no_limit_unless_they_may_be_sent_again` guards each side of the rule.
 `E123_a_lone_wait_of_redis_py_gives_up_after_a_large_write.py` is expected to fail.
+
+**What to do.** Send the wait again. It gives up after a write of 1 KiB with no token from redis-py, valkey-py or go-redis, and after a pipeline of 6 kB from any client but ioredis, iovalkey, node-redis or Lettuce.

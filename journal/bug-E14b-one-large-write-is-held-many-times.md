@@ -36,3 +36,5 @@ and it makes the event loop fault in fresh pages for every large value and reply
 To share one copy of a large value among the data, the log, the tail and snapshots would mend the first. That changes the whole path of a write, and was not built.
 
 **Test.** `one_large_write_takes_no_more_than_the_memory_limit` in `crates/server/src/worker/tests/memory.rs` is expected to fail. It covers only the copy in the log.
+
+**What to do.** Leave room for ten times each large write that is under way.

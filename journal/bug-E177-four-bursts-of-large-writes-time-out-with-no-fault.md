@@ -17,3 +17,5 @@ The worker's part alone still lost 114. Renewing only the time of the write's ow
 **Cost.** A command behind such a write may fail one timeout after that write ran, and not one after it arrived. If so many connections write at once that one write from each outlasts the timeout, some can still fail.
 
 **Tests.** `room_in_the_window_goes_to_the_write_that_has_waited_longest_unless_that_has_left` in the worker, and `E177_four_bursts_of_large_writes_time_out_with_no_fault.py` in `tests/bugs/cases`.
+
+**What to do.** Send fewer large writes at once.

@@ -10,3 +10,5 @@
 - **Repeated:** 5 of 5, one of them with etcd. The control held 5 of 5.
 
 **Test.** `E186_a_claim_ends_every_token_before_the_third_node_lends_its_key.py` in `tests/bugs/cases`.
+
+**What to do.** Start the machine that has lost its keys last.

@@ -11,3 +11,5 @@
 - **Repeated:** 2 of 2, and on three earlier builds. It holds if the node has restarted since the addition.
 
 **Test.** `E195_node_writes_where_its_disk_was_once_another_is_added.py` in `tests/bugs/cases`.
+
+**What to do.** Restart the nodes in turn after adding one.

@@ -29,3 +29,5 @@ An independent reading found these cases less strict than before. A process that
 So a stall now excuses at most 100 of the 400 writes in E177 and E149, which on 0.2.0 lose 131 or more. All these excuses [have since gone](770-two-kinds-of-verdict.md).
 
 **Test.** `each_oversized_write_of_a_moving_pipeline_has_its_whole_time`, in the gateway's `plain.rs`. The two after it guard against a fix that goes too far.
+
+**What to do.** Send fewer large writes at once.

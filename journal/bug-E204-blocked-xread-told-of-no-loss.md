@@ -9,3 +9,5 @@
 - **Proposed fix:** have `Pinned` carry the part too, as a durable read's reply does (`Shard::append_parts`). It was not tried.
 - **Repeats:** 6 of 6. The control held 4 of 4.
 - **Test:** `E204_a_blocked_xread_is_told_of_a_loss_that_a_mirror_prevented.py` in `tests/bugs/cases`.
+
+**What to do.** Read from an id instead of `$`.

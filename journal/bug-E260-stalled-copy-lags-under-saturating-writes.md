@@ -9,3 +9,5 @@ Ten seconds after the stall its copy still lacks what is committed. A move to th
 [785](785-which-copies-writes-wait-for.md) has the likely fix, and why it is not made yet.
 
 **Test.** The simulator's story `a_copy_whose_disk_has_stalled_catches_up_while_the_writes_go_on`.
+
+**What to do.** Ease the load.

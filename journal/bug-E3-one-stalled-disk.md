@@ -66,3 +66,5 @@ It was not kept, though it is the most promising way so far.
 
 **Tests.** `with_one_copy_a_stalled_disk_holds_back_no_other_disks_commits` is expected to fail. Its first half shows that two copies commit through the same stall.
 `a_write_that_builds_on_a_stalled_shard_waits_for_a_disk_or_a_rollback` in `crates/dpr/tests/rules.rs` is the proof's scenario.
+
+**What to do.** Use two copies. With one, waits and the durable port stall until the disk recovers, or is evicted after `--evict-stalled-ms`.

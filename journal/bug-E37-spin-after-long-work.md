@@ -22,3 +22,5 @@ For a spin just after long work, that work could report its progress as it goes.
 With mirrors, the other shards commit meanwhile.
 
 **Test.** `a_loop_that_spins_in_the_kernel_is_stuck_as_soon_as_one_that_is_paused` in `crates/server/src/watchdog.rs` is expected to fail.
+
+**What to do.** Retry what times out.

@@ -27,3 +27,5 @@ The last build narrows the bug, but the time to write a pipeline in an outage th
 Those three are still refused early, and so is everyone in a crowded thread. There the choice is between an early refusal, and a write that runs twice or refusals that outlast the outage.
 
 **Tests.** In `crates/gateway/tests/gateway/intake.rs`, `in_an_outage_no_command_of_a_long_pipeline_is_refused_before_its_timeout` now passes. `nor_is_one_of_a_library_that_times_its_whole_write` is expected to fail.
+
+**What to do.** Send the refused commands again. They have not run.

@@ -18,3 +18,5 @@ More clients that pause later can still fill that part. Each further part would 
 
 **Tests.** In `crates/gateway/tests/gateway/replies.rs`, `paused_writers_leave_room_for_a_client_that_only_reads` and `paused_writers_cost_a_bystander_nothing` guard the two parts.
 `nor_do_more_that_pause_while_the_first_are_still_there` is expected to fail.
+
+**What to do.** End the clients that have stopped reading, or use another gateway.

@@ -27,3 +27,5 @@ and if it takes the rest before the block is written, a mere read causes a rollb
 | Record a floor on the shard's clock in the coordinator's store, before answering | It should work, since reads still commit. It changes the store's format and the protocol, and every load, move, backup and rewind must honour the floor |
 
 **Test.** `on_a_full_disk_keys_are_listed_though_one_has_expired` in `crates/cli/tests/gateway/ports.rs` is expected to fail.
+
+**What to do.** Free some space, or drain the node.
