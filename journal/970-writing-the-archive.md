@@ -54,6 +54,7 @@ one more upload of all the data when a single shard is given up.
   keeps a hash of the cluster and URL in its file `archives`. A free URL is claimed only once every owner, and most nodes with a copy, have said that they have no such note.
   A note of the leader's own would miss a node that never had the mount. The record would be surer, but is a stored format. Asking delays a new archive by up to a second.
   That lost a new cluster's first changes in a crash (a test in `moments.rs` failed), so the leader that founds a cluster does not ask.
+  The notes have since given way to [the record](971-the-archive-goes-on-the-record.md).
 - **An archive could begin in a backup's directory,** and `restore` then took its empty index. That URL is now refused.
 - **Giving up a shard raises no version,** so "announced" could not be told by progress alone. The sampler looks at its epoch.
 

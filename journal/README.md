@@ -370,6 +370,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 963 | [Valkey's users, and entries that were given back](963-valkeys-users-and-given-back-entries.md) |
 | 964 | [An independent reading of the on-call work, the Go library and `CHAIN ONCE`](964-a-reading-of-the-on-call-work-and-go.md) |
 | 970 | [Writing the archive](970-writing-the-archive.md) |
+| 971 | [The archive goes on the record](971-the-archive-goes-on-the-record.md) |
 | 980 | [The archive's format, and reading it](980-reading-the-archive.md) |
 
 ## Bugs

@@ -1,10 +1,11 @@
 //! Where an archive or a backup is.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Component, Path, PathBuf};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use tidemark_proto::ArchiveId;
 
 /// A directory, with or without `file://`, or `s3://bucket/prefix`. It never holds credentials, so
 /// it may be logged.
@@ -13,6 +14,30 @@ use serde::{Deserialize, Serialize};
 pub enum Url {
     Directory(PathBuf),
     S3 { bucket: String, prefix: String },
+}
+
+impl Url {
+    /// It is stored, so its hash must never change. It does not depend on what is mounted, nor on where
+    /// a command was run.
+    pub fn id(&self) -> ArchiveId {
+        let text = match self {
+            Url::Directory(path) => plain(path).display().to_string(),
+            Url::S3 { .. } => self.to_string(),
+        };
+        ArchiveId(xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
+    }
+}
+
+/// From the root, with no `.` or `..`.
+fn plain(path: &Path) -> PathBuf {
+    let mut plain = PathBuf::new();
+    for part in std::path::absolute(path).as_deref().unwrap_or(path).components() {
+        match part {
+            Component::ParentDir => _ = plain.pop(),
+            _ => plain.push(part),
+        }
+    }
+    plain
 }
 
 impl FromStr for Url {
@@ -69,6 +94,14 @@ impl From<Url> for String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_directory_has_one_id_however_its_path_is_written() {
+        let id = |text: &str| text.parse::<Url>().unwrap().id();
+        let here = std::env::current_dir().unwrap().display().to_string();
+        assert_eq!(id("./a/"), id(&format!("file://{here}/b/..//a")));
+        assert_ne!(id("/a"), id("/b"));
+    }
 
     #[test]
     fn a_url_is_a_directory_or_a_bucket_and_holds_no_credentials() {

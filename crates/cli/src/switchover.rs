@@ -15,6 +15,10 @@ pub struct Args {
     /// Reopen the old cluster, if the standby has not been promoted
     #[arg(long)]
     undo: bool,
+    /// With --undo, if the archive is gone for good. First make sure that no standby has been promoted,
+    /// or both clusters will be open
+    #[arg(long, requires = "undo")]
+    archive_is_lost: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -22,7 +26,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let old = args.target.cluster()?;
     let Some(to) = args.to.filter(|_| !args.undo) else {
-        let was_closed = undo_switchover(&old)?;
+        let was_closed = undo_switchover(&old, args.archive_is_lost)?;
         println!("the cluster {}", if was_closed { "is open again" } else { "was not closed" });
         return Ok(());
     };

@@ -276,8 +276,6 @@ fn a_leader_that_starts_on_a_bare_mount_point_begins_no_second_archive() {
     cluster.stop();
     fs::rename(&mount_point, &away).unwrap();
     fs::create_dir(&mount_point).unwrap();
-    // As if the leader's node were new, so that only the others know of the archive.
-    let _ = fs::remove_file(cluster.dir().join("node-0/archives"));
     let start_without_it = |cluster: &mut Cluster| {
         cluster.start("");
         eventually("the archive to be missed", || {
@@ -301,4 +299,20 @@ fn a_leader_that_starts_on_a_bare_mount_point_begins_no_second_archive() {
     cluster.start(&format!("--archive {}", away.display()));
     catch_up(&cluster);
     assert_eq!(restored(away.to_str().unwrap(), Vec::new()), [count; SHARDS]);
+}
+
+#[test]
+fn a_crash_just_after_the_first_cut_does_not_make_the_cluster_forget_its_archive() {
+    let mut cluster = Cluster::stopped();
+    let mount_point = archive(&cluster);
+    let running = cluster.spawn(&format!("--workers 1 --archive {}", mount_point.display()));
+    eventually("the index", || mount_point.join("index").exists());
+    drop(running);
+    fs::rename(&mount_point, cluster.scratch().join("away")).unwrap();
+    fs::create_dir(&mount_point).unwrap();
+    cluster.start("");
+    eventually("the archive to be missed", || {
+        assert_eq!(fs::read_dir(&mount_point).unwrap().count(), 0, "a second archive");
+        cluster.status().0["archive"]["problem"].to_string().contains("mount it again")
+    });
 }

@@ -35,6 +35,25 @@ impl Pair {
         format!("switchover --to {}", self.standby.dir().display())
     }
 
+    /// Leaves the old cluster closed by a switchover that has made no mark, with its archiver paused.
+    fn interrupt_a_switchover(&self) {
+        signal(self.old.status().pids("archiver")[0], Signal::STOP);
+        self.old.connect().count(SHARDS);
+        let _switchover = Running::spawn(self.old.command(&self.switchover()));
+        self.wait_until_old_says("for a switchover");
+    }
+
+    /// Gives the new URL, once the leader has read it.
+    fn restart_on_a_new_url(&mut self) -> String {
+        let url = format!("{}-new", self.url);
+        self.old.start_unready(&format!("--archive {url} --op-timeout-ms 500"));
+        eventually("the new URL to be read", || {
+            let archive = &self.old.status().0["archive"];
+            archive["cut"].is_u64() || archive["problem"].to_string().contains("switchover")
+        });
+        url
+    }
+
     fn wait_until_old_says(&self, words: &str) {
         eventually(words, || self.old.status().0["problems"].to_string().contains(words));
     }
@@ -136,11 +155,7 @@ fn a_promotion_closes_the_old_cluster_and_a_standby_that_lags_closes_nothing() {
 #[test]
 fn an_undo_whose_config_does_not_name_the_clusters_archive_reopens_nothing() {
     let (pair, other) = (Pair::start("--workers 1"), Pair::start("--workers 1"));
-    signal(pair.old.status().pids("archiver")[0], Signal::STOP);
-    pair.old.connect().count(SHARDS);
-    let switchover = Running::spawn(pair.old.command(&pair.switchover()));
-    pair.wait_until_old_says("for a switchover");
-    drop(switchover);
+    pair.interrupt_a_switchover();
     // The mark is added where the old leader cannot see it.
     signal(pair.follower.pid(), Signal::KILL);
     let away = format!("{}-away", pair.url);
@@ -160,4 +175,35 @@ fn an_undo_whose_config_does_not_name_the_clusters_archive_reopens_nothing() {
         assert!(refusal.contains(words), "{refusal}");
     }
     assert!(pair.old.connect().call::<()>("SET late 1").is_err());
+}
+
+#[test]
+fn a_restart_on_a_new_url_does_not_hide_the_mark_from_an_undo() {
+    let mut pair = Pair::start("--workers 1");
+    pair.interrupt_a_switchover();
+    pair.old.crash();
+    run(&pair.standby, "promote").unwrap();
+    let new_url = pair.restart_on_a_new_url();
+    let refusal = run(&pair.old, "switchover --undo").unwrap_err();
+    assert!(refusal.contains("does not name"), "{refusal}");
+
+    let file = pair.old.dir().join("cluster.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(&new_url, &pair.url)).unwrap();
+    for undo in ["switchover --undo", "switchover --undo --archive-is-lost"] {
+        assert!(run(&pair.old, undo).unwrap_err().contains("has been promoted"));
+    }
+    assert!(pair.old.connect().call::<()>("SET late 1").is_err());
+}
+
+#[test]
+fn a_cluster_whose_archive_is_lost_in_a_switchover_is_reopened_on_the_operators_word() {
+    let mut pair = Pair::start("--workers 1");
+    pair.interrupt_a_switchover();
+    pair.old.crash();
+    fs::remove_dir_all(&pair.url).unwrap();
+    pair.restart_on_a_new_url();
+    assert!(run(&pair.old, "switchover --undo --archive-is-lost").unwrap().contains("open again"));
+    pair.old.wait_until_healthy();
+    pair.old.connect().count(SHARDS);
+    eventually("a cut", || pair.old.status().0["archive"]["cut"].is_u64());
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use tidemark_dpr::{Position, Time};
-use tidemark_proto::{ArchiveStatus, Revision, View};
+use tidemark_proto::{ArchiveId, ArchiveStatus, Revision, View};
 
 use crate::{Coordinator, Role};
 
@@ -28,6 +28,13 @@ impl Coordinator {
     /// The other coordinators that have introduced themselves lately.
     pub fn colleagues(&self) -> Vec<SocketAddr> {
         self.colleagues.introduced()
+    }
+
+    /// For a leader that has claimed its archive's URL. It may be repeated until the view shows it.
+    pub fn record_archive(&mut self, id: ArchiveId) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.record_archive(id);
+        }
     }
 
     /// For a leader whose archive ends with the mark of a promoted standby.

@@ -86,6 +86,8 @@ const ZONES: &str = "zones";
 /// A store from before 0.3.0 lacks these two.
 const MASTERS: &str = "masters";
 const IN_ONE_ZONE: &str = "in-one-zone";
+/// Only one whose cluster has had an archive has this.
+const ARCHIVES: &str = "archives";
 /// Only earlier releases wrote these, and a claim deletes them.
 const RETIRED: [&str; 5] =
     ["store-node", "passed-over", "alone-since", "inherited-changes", GIVEN_UP];
@@ -228,6 +230,7 @@ impl Record {
             restored: None,
             masters: Default::default(),
             in_one_zone: Default::default(),
+            archives: Vec::new(),
             streams: Default::default(),
             zones: config.site.zones.clone(),
             eras: Default::default(),
@@ -301,6 +304,7 @@ impl Record {
             zones,
             masters: read(contents, MASTERS).unwrap_or_default(),
             in_one_zone: read(contents, IN_ONE_ZONE).unwrap_or_default(),
+            archives: read_if_any(contents, ARCHIVES)?.unwrap_or_default(),
         };
         let has_mark = contents.entries.contains_key(MARK);
         let mut marking = if has_mark { read(contents, MARK)? } else { Marking::first(&view) };
@@ -446,6 +450,7 @@ impl Record {
             entry(DISPUTES, disputes),
         ]);
         entries.extend((!view.streams.is_empty()).then(|| entry(STREAMS, &view.streams)));
+        entries.extend((!view.archives.is_empty()).then(|| entry(ARCHIVES, &view.archives)));
         entries.extend((!marking.stopped.is_empty()).then(|| entry(STOPPED, &marking.stopped)));
         if let Some(Rewound { mark, eras }) = rewound {
             entries.extend([entry(REWOUND, mark), entry(REWOUND_ERAS, eras)]);
@@ -461,7 +466,7 @@ impl Record {
                 .contains(&name.as_str())
                 || CLOCK_DATED.contains(&name.as_str())
                 || RETIRED.contains(&name.as_str())
-                || *name == AHEAD
+                || [AHEAD, ARCHIVES].contains(&name.as_str())
                 || deltas::is_delta(name)
                 || name.starts_with(RECOVERY_PREFIX))
                 && !entries.contains_key(name.as_str())
@@ -504,6 +509,9 @@ pub(super) fn write(
     if changes.iter().any(|change| matches!(change, Change::InOneZone(..))) {
         swap.puts.push(entry(IN_ONE_ZONE, &view.in_one_zone));
     }
+    if changes.iter().any(|change| matches!(change, Change::Archive(_))) {
+        swap.puts.push(entry(ARCHIVES, &view.archives));
+    }
     for change in changes {
         match change {
             Change::RolledBack(ended, recovery) => {
@@ -519,6 +527,7 @@ pub(super) fn write(
             | Change::Streams(_)
             | Change::Zone(..)
             | Change::InOneZone(..)
+            | Change::Archive(_)
             | Change::Restore(_)
             | Change::Restored(_) => {}
         }

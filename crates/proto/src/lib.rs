@@ -93,7 +93,7 @@ pub use token::{BadToken, Basis, Token, TokenKey};
 pub use tunnels::Tunnels;
 pub use uptime::{Date, Made, Uptime};
 pub use view::{
-    Change, Copies, Feed, Layout, Member, MigrationTarget, Node, Outline, Phase, Placement,
-    Restore, RestoreId, Revision, Settings, Step, View, WorkerId, even_share,
+    ArchiveId, Change, Copies, Feed, Layout, Member, MigrationTarget, Node, Outline, Phase,
+    Placement, Restore, RestoreId, Revision, Settings, Step, View, WorkerId, even_share,
 };
 pub use zones::{Zone, Zones};

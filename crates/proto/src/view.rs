@@ -281,6 +281,10 @@ impl Restore {
     }
 }
 
+/// A hash of an archive's URL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveId(pub u64);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     pub revision: Revision,
@@ -302,6 +306,8 @@ pub struct View {
     pub masters: Masters,
     /// The shards that may commit in one zone, since they have no working copy in another.
     pub in_one_zone: BTreeSet<ShardId>,
+    /// The archives that it has claimed. Its leader adds only to the last.
+    pub archives: Vec<ArchiveId>,
 }
 
 /// Each change sets something to a value, so applying one that a view already has does no harm.
@@ -323,6 +329,8 @@ pub enum Change {
     /// The changes before it have added a master, or taken one away.
     Masters,
     InOneZone(ShardId, bool),
+    /// This is now the last of the archives.
+    Archive(ArchiveId),
 }
 
 /// Everything that changed since the feed's previous item.
@@ -366,6 +374,10 @@ pub struct Outline {
 impl View {
     pub fn point(&self) -> Point {
         self.eras.point(&self.frontier)
+    }
+
+    pub fn archives_to(&self, id: ArchiveId) -> bool {
+        self.archives.last() == Some(&id)
     }
 
     /// The one stream from which a mirror's offer for the shard is taken.
@@ -419,10 +431,11 @@ impl View {
             zones,
             masters,
             in_one_zone,
+            archives,
         } = self;
         let Frontier { worldline, cut: _, recoveries, fenced: _ } = frontier;
         let rest = (cluster, token_key, settings, layout, worldline, recoveries, restore, restored);
-        let rest = (rest, eras.oldest(), streams, zones, masters, in_one_zone);
+        let rest = (rest, eras.oldest(), streams, zones, masters, in_one_zone, archives);
         blake3::hash(&postcard::to_stdvec(&rest).expect("a vector takes any write")).into()
     }
 
@@ -466,6 +479,10 @@ impl View {
             Change::Zone(node, zone) => self.zones.set(*node, zone.clone()),
             Change::InOneZone(shard, true) => drop(self.in_one_zone.insert(*shard)),
             Change::InOneZone(shard, false) => drop(self.in_one_zone.remove(shard)),
+            Change::Archive(id) => {
+                self.archives.retain(|it| it != id);
+                self.archives.push(*id);
+            }
             Change::Masters => self.masters = self.masters.under(&self.layout),
         }
     }

@@ -11,8 +11,8 @@
 use std::sync::LazyLock;
 
 /// Raised by any change that an older process would misread.
-const PROTOCOL: u16 = 15;
-/// The one before has other messages about commits and chains.
+const PROTOCOL: u16 = 16;
+/// The one before has another view, and other messages about the archive.
 const SPEAKS_PREVIOUS: bool = false;
 
 #[derive(Clone, Debug)]

@@ -255,6 +255,7 @@ fn founded(member: Member) -> View {
         restored: None,
         masters: Default::default(),
         in_one_zone: Default::default(),
+        archives: Vec::new(),
         streams: Default::default(),
         zones: Default::default(),
         eras: Default::default(),

@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, ShardId, Time, WallTime};
-use tidemark_proto::ArchiveStatus;
+use tidemark_proto::{ArchiveId, ArchiveStatus};
 
 use super::chain::{Chain, is_empty};
-use super::claims::Claim;
 use super::messages::{Order, Outcome, Progress, Serial, Span};
 use super::orders::{Cluster, Orders, Stored};
 use super::requests::{Found, Reply, Request};
@@ -32,12 +31,15 @@ const LOOK_AFTER: Duration = Duration::from_secs(2);
 const REOPEN_AFTER: Duration = Duration::from_secs(10);
 /// Within this lag, what it waits for is no problem.
 const USUAL_LAG: Duration = Duration::from_secs(5);
+const UNRECORDED: &str = "its new URL is not used until the leader can record it, and no switchover has the cluster closed";
 
 pub struct Indexer {
     id: u64,
     keep: Duration,
     phase: Phase,
-    claim: Claim,
+    archive: ArchiveId,
+    /// Whether it has found the URL to be its cluster's.
+    has_claimed: bool,
     tip: Tip,
     queue: VecDeque<Cut>,
     last_serial: Serial,
@@ -90,12 +92,13 @@ struct Cut {
 
 impl Indexer {
     /// `id` must be random.
-    pub fn new(id: u64, keep: Duration, now: WallTime) -> Indexer {
+    pub fn new(id: u64, archive: ArchiveId, keep: Duration, now: WallTime) -> Indexer {
         Indexer {
             id,
             keep,
             phase: Phase::Opening,
-            claim: Claim::Unknown,
+            archive,
+            has_claimed: false,
             tip: Tip::default(),
             queue: VecDeque::new(),
             last_serial: Serial(0),
@@ -110,13 +113,10 @@ impl Indexer {
         }
     }
 
-    /// What the nodes' notes say. A claim that is known to have been made stays so.
-    pub fn note_claim(&mut self, claim: Claim) {
-        self.claim = self.claim.max(claim);
-    }
-
-    pub fn has_claimed(&self) -> bool {
-        self.claim == Claim::Made
+    /// The archive, if it has been claimed and nothing may be appended until that is recorded.
+    pub fn unrecorded(&self, cluster: &impl Cluster) -> Option<ArchiveId> {
+        (self.has_claimed && cluster.archives().last() != Some(&self.archive))
+            .then_some(self.archive)
     }
 
     pub fn handle_sample(&mut self, sample: Sample) {
@@ -175,7 +175,6 @@ impl Indexer {
     }
 
     pub fn handle_reply(&mut self, now: Time, reply: Reply, cluster: &impl Cluster) {
-        let is_unclaimed = matches!(reply, Reply::Opened(Ok(Found::Unclaimed)));
         let result = match reply {
             Reply::Expired(unchecked) => {
                 (self.expiry.1, self.unchecked) = (false, unchecked.unwrap_or(0));
@@ -194,7 +193,6 @@ impl Indexer {
         };
         let pause = match (&result, &self.phase) {
             (Err(_), _) => RETRY_AFTER,
-            _ if is_unclaimed => RETRY_AFTER,
             (_, Phase::Refused { .. }) => REOPEN_AFTER,
             _ => Duration::ZERO,
         };
@@ -221,8 +219,10 @@ impl Indexer {
         let free_at = self.ask_at.filter(|at| now >= *at)?;
         let request = match self.phase {
             Phase::Opening | Phase::Refused { .. } => {
-                Request::Open { cluster: cluster.id(), claim: self.claim }
+                let was_claimed = self.has_claimed || cluster.archives().contains(&self.archive);
+                Request::Open { cluster: cluster.id(), was_claimed }
             }
+            _ if self.unrecorded(cluster).is_some() => return None,
             _ => {
                 self.appending = self.appending.take().or_else(|| self.next_entry(cluster.id()));
                 let look =
@@ -248,23 +248,23 @@ impl Indexer {
         self.tip.is_promoted
     }
 
-    pub fn status(&self, now: WallTime) -> ArchiveStatus {
-        let since = self.tip.cut.map_or(self.began, |(_, time)| time);
+    pub fn status(&self, now: WallTime, cluster: &impl Cluster) -> ArchiveStatus {
+        let is_unrecorded = self.unrecorded(cluster).is_some();
+        let cut = self.tip.cut.filter(|_| !is_unrecorded);
+        let since = cut.map_or(self.began, |(_, time)| time);
         let lag = Duration::from_millis(now.0.saturating_sub(since.0));
         let problem = match &self.phase {
             Phase::Refused { why, .. } => Some(why.clone()),
             _ if self.store_failure.is_some() => self.store_failure.clone(),
+            _ if is_unrecorded && lag > USUAL_LAG => Some(UNRECORDED.into()),
             _ => {
                 (lag > USUAL_LAG).then(|| self.orders.failure().unwrap_or_else(|| self.waits_for()))
             }
         };
-        ArchiveStatus { cut: self.tip.cut, lag, problem }
+        ArchiveStatus { cut, lag, problem }
     }
 
     fn waits_for(&self) -> String {
-        if self.claim == Claim::Unknown {
-            return "it waits for its store, or for the nodes to say whether its URL is new".into();
-        }
         let Some(Cut { serial, sample, runs }) = self.queue.front() else {
             return "the leader can commit no cut in which every shard ends a version".into();
         };
@@ -299,13 +299,12 @@ impl Indexer {
         };
         let (last, mut entries) = match found {
             Found::Ours { last, entries } => (last, entries),
-            Found::Unclaimed => return,
             Found::Foreign => {
                 self.tip = Tip::default();
                 return self.enter(refuse("the URL holds a backup, or another cluster's archive"));
             }
         };
-        self.claim = Claim::Made;
+        self.has_claimed = true;
         let is_promoted = entries.iter().any(|it| matches!(it.body, Body::Promoted { .. }));
         let is_gap = |it: &Entry| it.number == last && matches!(it.body, Body::Gap { .. });
         let is_closed = last == 0 || entries.iter().any(is_gap);

@@ -7,20 +7,12 @@ use tidemark_dpr::{ClusterId, NodeId, Position, ShardId};
 use tidemark_log::Footprint;
 use tidemark_proto::{Message, NameDigest};
 
-use super::claims::ClaimNote;
 use crate::{Run, Snapshot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToIndexer {
     /// To every coordinator, a few times a second. The node has removed files of these shards.
-    /// `claims` is `None` if it cannot read its notes.
-    Poll {
-        name: NameDigest,
-        node: NodeId,
-        number: u64,
-        unarchived: Vec<ShardId>,
-        claims: Option<Vec<ClaimNote>>,
-    },
+    Poll { name: NameDigest, node: NodeId, number: u64, unarchived: Vec<ShardId> },
     /// An order's outcomes, one for each span, or why nothing could be stored.
     Done(u64, Result<Vec<Outcome>, String>),
 }
@@ -32,8 +24,6 @@ pub enum ToUploader {
     /// Any other coordinator's. The leader may be one that the node's config does not name.
     Colleagues(Vec<SocketAddr>),
     Order(Order),
-    /// For the node to keep.
-    Claimed(ClaimNote),
 }
 
 impl Message for ToIndexer {

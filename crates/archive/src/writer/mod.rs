@@ -10,6 +10,9 @@
 //! A file that a copy removes is kept until a cut that was taken afterwards is in the index.
 //! If some block is on no node, the index gets a gap, and every shard starts again from a snapshot.
 //!
+//! The leader first claims the URL, then has that recorded, and only then appends. So every later leader
+//! knows of any index that a standby could be promoted from, and waits for it if it is not mounted.
+//!
 //! | Module | Its part | I/O |
 //! | --- | --- | --- |
 //! | `sampler` | Takes cuts from the leader's views | no |
@@ -17,12 +20,10 @@
 //! | `chain` | When a shard gets a snapshot | no |
 //! | `orders` | Which node is asked for what, and when a block counts as lost | no |
 //! | `releases` | When a node may delete a removed file | no |
-//! | `claims` | Whether a free URL is new, or an archive that is away | yes |
 //! | `uploader` | Carries out an order | yes |
 //! | `requests` | The indexer's reads and writes of the index, and deleting what is too old | yes |
 
 mod chain;
-mod claims;
 mod indexer;
 mod messages;
 mod orders;
@@ -33,7 +34,6 @@ mod sampler;
 mod tests;
 mod uploader;
 
-pub use claims::{Claim, ClaimNote};
 pub use indexer::Indexer;
 pub use messages::{Order, Task, ToIndexer, ToUploader};
 pub use releases::Releases;

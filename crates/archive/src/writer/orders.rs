@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, NodeId, ShardId, Time};
 use tidemark_log::Footprint;
-use tidemark_proto::{Point, View};
+use tidemark_proto::{ArchiveId, Point, View};
 
 use super::messages::{Order, Outcome, Serial, Span, Task};
 use crate::{Run, Snapshot};
@@ -25,6 +25,8 @@ const LOST_WITHOUT_A_NODE_AFTER: Duration = Duration::from_secs(60);
 /// What the indexer asks about its cluster.
 pub trait Cluster {
     fn id(&self) -> ClusterId;
+    /// Those on its record. Only the last may be added to.
+    fn archives(&self) -> &[ArchiveId];
     /// Whether its history has parted from one that reached `point`.
     fn lacks(&self, point: Point) -> bool;
     /// The nodes that keep the shard's log, its owner first.
@@ -35,6 +37,10 @@ pub trait Cluster {
 impl Cluster for View {
     fn id(&self) -> ClusterId {
         self.cluster
+    }
+
+    fn archives(&self) -> &[ArchiveId] {
+        &self.archives
     }
 
     fn lacks(&self, point: Point) -> bool {

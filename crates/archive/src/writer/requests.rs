@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use tidemark_dpr::{ClusterId, WallTime};
 
-use super::claims::Claim;
 use crate::error::Result;
 use crate::{ArchiveError, ArchivedCut, Body, Bucket, Entry, Index, ObjectId};
 
@@ -21,7 +20,7 @@ const CHECKED_ENTRIES: u64 = 600;
 pub enum Request {
     /// Reads the end of the index, and claims the URL if it is free and the cluster never has. One that
     /// is free again is more likely a directory that is not mounted.
-    Open { cluster: ClusterId, claim: Claim },
+    Open { cluster: ClusterId, was_claimed: bool },
     /// With the time of the entry that it follows, unless it may follow any.
     Append(Entry, Option<WallTime>),
     /// Asks whether another has taken this number, while there is nothing to append.
@@ -49,8 +48,6 @@ pub enum Found {
         entries: Vec<Entry>,
     },
     Foreign,
-    /// The URL is free, and it is not yet known whether it always was.
-    Unclaimed,
 }
 
 impl Request {
@@ -58,8 +55,8 @@ impl Request {
     pub fn run(self, index: Result<Index>) -> Reply {
         let words = |error: ArchiveError| error.to_string();
         match self {
-            Request::Open { cluster, claim } => {
-                Reply::Opened(index.and_then(|it| open(&it, cluster, claim)).map_err(words))
+            Request::Open { cluster, was_claimed } => {
+                Reply::Opened(index.and_then(|it| open(&it, cluster, was_claimed)).map_err(words))
             }
             Request::Append(entry, after) => {
                 Reply::Appended(index.and_then(|it| append(&it, &entry, after)).map_err(words))
@@ -111,11 +108,9 @@ fn append(index: &Index, entry: &Entry, after: Option<WallTime>) -> Result<bool>
     Ok(follows && index.append(entry)?)
 }
 
-fn open(index: &Index, cluster: ClusterId, earlier: Claim) -> Result<Found> {
-    match earlier {
-        Claim::Made => require_claim(index.bucket())?,
-        Claim::Unknown if index.bucket().get(CLAIM)?.is_none() => return Ok(Found::Unclaimed),
-        _ => {}
+fn open(index: &Index, cluster: ClusterId, was_claimed: bool) -> Result<Found> {
+    if was_claimed {
+        require_claim(index.bucket())?;
     }
     let (last, mut entries) = (index.last()?.unwrap_or(0), Vec::new());
     for number in (last.saturating_sub(MAX_LOOK_BACK) + 1..=last).rev() {
@@ -125,7 +120,7 @@ fn open(index: &Index, cluster: ClusterId, earlier: Claim) -> Result<Found> {
         }
     }
     let is_ours = |it: &Entry| it.cluster == cluster || matches!(it.body, Body::Promoted { .. });
-    let hold = if earlier == Claim::NeverMade { claim } else { is_claimed_by };
+    let hold = if was_claimed { is_claimed_by } else { claim };
     let is_ours = entries.iter().all(is_ours) && hold(index.bucket(), cluster)?;
     Ok(if is_ours { Found::Ours { last, entries } } else { Found::Foreign })
 }

@@ -15,7 +15,7 @@ use tidemark_dpr::probe::observe;
 use tidemark_dpr::{ClusterId, NodeId, Position, ShardId, Time, WallTime};
 use tidemark_log::{Footprint, end_with};
 use tidemark_proto::copy::Payload;
-use tidemark_proto::{EraId, Point, RestoreId};
+use tidemark_proto::{ArchiveId, EraId, Point, RestoreId};
 
 use super::messages::{Outcome, Span};
 use super::orders::Cluster;
@@ -27,11 +27,13 @@ const NODES: u16 = 3;
 const SHARDS: usize = 4;
 const STEP_MS: u64 = 100;
 const KEEP: Duration = Duration::from_secs(40);
+const ARCHIVE: ArchiveId = ArchiveId(1);
 
 /// What a leader knows.
 #[derive(Clone)]
 struct Known {
     id: ClusterId,
+    archives: Vec<ArchiveId>,
     eras: Vec<EraId>,
     owners: Vec<NodeId>,
 }
@@ -39,6 +41,10 @@ struct Known {
 impl Cluster for Known {
     fn id(&self) -> ClusterId {
         self.id
+    }
+
+    fn archives(&self) -> &[ArchiveId] {
+        &self.archives
     }
 
     fn lacks(&self, point: Point) -> bool {
@@ -109,7 +115,7 @@ impl World {
             skew_ms: 0,
             index: Index::new(bucket.unwrap()),
             away_until: 0,
-            known: Known { id: ClusterId(1), eras: Vec::new(), owners },
+            known: Known { id: ClusterId(1), archives: Vec::new(), eras: Vec::new(), owners },
             restore: (None, 0),
             shards: (0..SHARDS).map(shard).collect(),
             nodes: (0..NODES).map(|_| Node::default()).collect(),
@@ -146,8 +152,7 @@ impl World {
         }
         self.known.eras.push(EraId(self.rng.random()));
         self.skew_ms = self.rng.random_range(0..3000);
-        let mut indexer = Indexer::new(self.rng.random(), KEEP, self.now().1);
-        indexer.note_claim(super::Claim::NeverMade);
+        let indexer = Indexer::new(self.rng.random(), ARCHIVE, KEEP, self.now().1);
         let (noted, requests, orders, deposed) = Default::default();
         let known = self.known.clone();
         self.leaders.push(Leader { known, indexer, noted, requests, orders, deposed });
@@ -236,6 +241,7 @@ impl World {
         if let (Request::Append(entry, _), Reply::Appended(Ok(true))) = (&request, &reply)
             && entry.number > self.entries.len() as u64
         {
+            assert_eq!(self.known.archives, [ARCHIVE], "the next leader would not know of it");
             self.entries.push(entry.clone());
             self.check_restores(entry.number);
         }
@@ -246,6 +252,9 @@ impl World {
         let (now, wall) = self.now();
         if leader.deposed.is_none() {
             leader.known = self.known.clone();
+            if self.step % 20 == 19 {
+                self.known.archives.extend(leader.indexer.unrecorded(&leader.known));
+            }
         }
         if let Some(sample) = leader.noted.take_if(|_| self.rng.random()) {
             leader.indexer.handle_sample(Sample { time: wall, ..sample });
@@ -319,7 +328,7 @@ impl World {
     /// Once the faults have ended, it must catch up, and keep neither too little nor too much.
     fn settle(&mut self) {
         self.run(100, |_| {});
-        let status = self.leaders[0].indexer.status(self.now().1);
+        let status = self.leaders[0].indexer.status(self.now().1, &self.known);
         assert!(status.lag < Duration::from_secs(5), "{status:?}");
         assert!(self.nodes.iter().all(|it| it.unarchived.is_empty()));
         assert!(self.entries.is_sorted_by_key(|it| it.time));
@@ -385,7 +394,7 @@ fn another_cluster_or_history_changes_nothing_and_keeps_no_segments() {
         world.compact(0);
         world.run(60, |_| {});
         assert_eq!((world.entries.len(), world.objects()), before);
-        let status = world.leaders[0].indexer.status(world.now().1);
+        let status = world.leaders[0].indexer.status(world.now().1, &world.known);
         assert!(status.problem.unwrap().contains("a new URL"));
         assert!(world.nodes.iter().all(|it| it.unarchived.is_empty()));
     }
@@ -480,5 +489,12 @@ fn a_url_that_holds_a_backup_is_refused() {
     world.index.bucket().put("shard-0", "keys".into()).unwrap();
     world.run(5, |_| {});
     assert!(world.entries.is_empty());
-    assert!(world.leaders[0].indexer.status(world.now().1).problem.unwrap().contains("a backup"));
+    assert!(
+        world.leaders[0]
+            .indexer
+            .status(world.now().1, &world.known)
+            .problem
+            .unwrap()
+            .contains("a backup")
+    );
 }

@@ -172,6 +172,7 @@ impl StandIn {
             | Change::Zone(..)
             | Change::Masters
             | Change::InOneZone(..)
+            | Change::Archive(_)
             | Change::Era(..) => {}
         }
         Ok(())

@@ -37,6 +37,7 @@ pub fn view_of(workers: &[SocketAddr], shards: usize) -> View {
         restored: None,
         masters: Default::default(),
         in_one_zone: Default::default(),
+        archives: Vec::new(),
         streams: Default::default(),
         zones: Default::default(),
         eras: Default::default(),

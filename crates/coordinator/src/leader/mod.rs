@@ -56,10 +56,10 @@ use std::time::Duration;
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
-    ArchiveStatus, CloseCall, ClusterStatus, CoordinatorToNode, CoordinatorToOperator, Deletions,
-    Detour, DiskState, DisputeNote, Join, KeptOffer, LastReports, Lateness, Link, Links, NewStream,
-    OperatorToCoordinator, ProgressReport, Revision, Risk, SavedReports, Show, Term, Verdict,
-    WorkerId,
+    ArchiveId, ArchiveStatus, CloseCall, ClusterStatus, CoordinatorToNode, CoordinatorToOperator,
+    Deletions, Detour, DiskState, DisputeNote, Join, KeptOffer, LastReports, Lateness, Link, Links,
+    NewStream, OperatorToCoordinator, ProgressReport, Revision, Risk, SavedReports, Show, Term,
+    Verdict, WorkerId,
 };
 
 pub use self::admission::ALREADY_RUNNING;
@@ -166,6 +166,10 @@ impl Leader {
         let Context { announced, view: decided, finder, .. } = &self.cx;
         let (term, is_confirmed) = (self.publisher.term, self.is_confirmed(now));
         Leadership { term, is_confirmed, announced, decided, positions: finder.positions() }
+    }
+
+    pub fn record_archive(&mut self, id: ArchiveId) {
+        operator::record_archive(&mut self.cx, id);
     }
 
     pub fn close_as_replaced(&mut self) {

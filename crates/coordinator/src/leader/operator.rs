@@ -1,7 +1,7 @@
-//! An operator's orders that change the view: a drain, and the steps of a restore.
+//! An operator's orders that change the view: a drain, a new archive, and the steps of a restore.
 
 use tidemark_dpr::NodeId;
-use tidemark_proto::{Change, Node, Restore, RestoreId, RestoreStep};
+use tidemark_proto::{ArchiveId, Change, Node, Restore, RestoreId, RestoreStep};
 
 use super::context::Context;
 
@@ -49,6 +49,14 @@ pub fn disown_restore(cx: &mut Context) {
     if let Some(restore) = cx.view.restore.clone().filter(|it| it.is_filling) {
         let id = RestoreId(restore.id.0.wrapping_add(1));
         cx.decide(Change::Restore(Restore { id, ..restore }));
+    }
+}
+
+/// While a switchover has the cluster closed, the archive stays the one that may get its mark.
+pub fn record_archive(cx: &mut Context, id: ArchiveId) {
+    let is_switching = cx.view.restore.as_ref().is_some_and(|it| it.id.is_of_switchover());
+    if !is_switching && !cx.view.archives_to(id) {
+        cx.decide(Change::Archive(id));
     }
 }
 

@@ -532,6 +532,7 @@ fn first_view() -> View {
         restored: None,
         masters: Default::default(),
         in_one_zone: Default::default(),
+        archives: Vec::new(),
         streams: Default::default(),
         zones: Default::default(),
         eras: Default::default(),

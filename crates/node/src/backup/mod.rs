@@ -72,8 +72,8 @@ pub enum BackupError {
     #[error("the cluster has no `archive`, so no standby can follow it")]
     NothingToFollow,
     #[error(
-        "nothing was reopened, since the config does not name this cluster's archive, which shows \
-         whether a standby has been promoted; give it the `archive` that the cluster runs with"
+        "the config does not name the archive that this cluster last wrote to, which shows whether \
+         a standby has been promoted; give it that `archive`"
     )]
     NotItsArchive,
     #[error("nothing was closed, since {0}")]

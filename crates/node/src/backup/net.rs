@@ -245,6 +245,7 @@ mod tests {
             restored: None,
             masters: Default::default(),
             in_one_zone: Default::default(),
+            archives: Vec::new(),
             streams: Default::default(),
             zones: Default::default(),
             eras,

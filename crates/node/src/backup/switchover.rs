@@ -10,12 +10,12 @@
 //! An undo may meet a switchover that is still running. So it first closes the cluster under an id of
 //! its own, and then takes the index's next number. The switchover chooses its mark's number before it
 //! asks the leader whether its id still stands, so either the mark or the reopening happens, and not both.
+//! Both use only the archive that is on the cluster's record, which cannot change while it is closed.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use tidemark_archive::{Body, Bucket, CutLabel, Index};
-use tidemark_dpr::ClusterId;
+use tidemark_archive::{Body, Bucket, CutLabel, Index, Url};
 use tidemark_proto::{RestoreId, RestoreStep};
 
 use super::shards::status;
@@ -43,6 +43,7 @@ pub fn switch_over(
     }
     let id = RestoreId::of_switchover(rand::random());
     if !has_mark(&index)? {
+        require_recorded(&mut visitor, url)?;
         match visitor.restore() {
             Some(closed) if closed.id.is_of_switchover() => {}
             Some(_) => return Err(BackupError::Restoring),
@@ -52,7 +53,9 @@ pub fn switch_over(
             }
         }
         say("closing the old cluster");
-        let progress = close(&mut Target::connect(old, Some(id))?).map_err(stopped)?;
+        let mut target = Target::connect(old, Some(id))?;
+        let progress = close(&mut target).map_err(stopped)?;
+        require_recorded(&mut target, url).map_err(stopped)?;
         say("archiving its last commits");
         wait_for_cut(old, &index, progress).map_err(stopped)?;
     }
@@ -67,8 +70,9 @@ pub fn switch_over(
     }
 }
 
-/// Reopens a cluster that a switchover has closed. Says whether it was closed.
-pub fn undo_switchover(old: &Cluster) -> Result<bool, BackupError> {
+/// Reopens a cluster that a switchover has closed. Says whether it was closed. If its archive `is_lost`,
+/// only the operator can know that no standby has been promoted.
+pub fn undo_switchover(old: &Cluster, is_lost: bool) -> Result<bool, BackupError> {
     let mut visitor = Target::connect(old, None)?;
     match visitor.restore().map(|it| it.id) {
         Some(RestoreId::REPLACED) => return Err(BackupError::Promoted),
@@ -76,24 +80,40 @@ pub fn undo_switchover(old: &Cluster) -> Result<bool, BackupError> {
         Some(_) => return Err(BackupError::Restoring),
         None => return Ok(false),
     }
-    let index = own_index(old, visitor.cluster())?;
+    let index = match own_index(old, &mut visitor) {
+        Err(BackupError::NotItsArchive | BackupError::Archive(_)) if is_lost => None,
+        other => Some(other?),
+    };
     let mut target = Target::connect(old, Some(RestoreId::of_switchover(rand::random())))?;
     target.step(RestoreStep::Close).map_err(stopped)?;
-    if !index.fence()? {
-        return Err(BackupError::Promoted);
+    if let Some(index) = index {
+        require_recorded(&mut target, index.bucket().url())?;
+        if !index.fence()? {
+            return Err(BackupError::Promoted);
+        }
     }
     target.step(RestoreStep::Open).map(|()| true).map_err(stopped)
 }
 
-/// The config's index, if it is this cluster's, and has the last cut that the leader knows of.
-fn own_index(old: &Cluster, id: ClusterId) -> Result<Index, BackupError> {
+/// The config's index, if it is the one on this cluster's record, and has the last cut that the leader knows of.
+fn own_index(old: &Cluster, visitor: &mut Target) -> Result<Index, BackupError> {
     let url = old.config.archive.as_ref().ok_or(BackupError::NotItsArchive)?;
     let index = Index::new(Bucket::open(url)?);
+    let end = index.end().map(|it| (it.cluster == visitor.cluster(), it.body));
+    // A mark counts wherever the archive has been moved to.
+    if let Ok((true, Body::Promoted { .. })) = end {
+        return Err(BackupError::Promoted);
+    }
+    require_recorded(visitor, url)?;
     let has_cut = match status(old)?.archive.and_then(|it| it.cut) {
         Some((number, time)) => index.get(number)?.is_some_and(|it| it.time == time),
         None => true,
     };
-    if has_cut && index.end()?.cluster == id { Ok(index) } else { Err(BackupError::NotItsArchive) }
+    if has_cut && end?.0 { Ok(index) } else { Err(BackupError::NotItsArchive) }
+}
+
+fn require_recorded(cluster: &mut Target, url: &Url) -> Result<(), BackupError> {
+    cluster.view().archives_to(url.id()).then_some(()).ok_or(BackupError::NotItsArchive)
 }
 
 fn stopped(why: impl ToString) -> BackupError {

@@ -47,6 +47,7 @@ fn view_without_members() -> CoordinatorToNode {
         restored: None,
         masters: Default::default(),
         in_one_zone: Default::default(),
+        archives: Vec::new(),
         streams: Default::default(),
         zones: Default::default(),
         eras: Default::default(),

@@ -1,5 +1,5 @@
 //! The archiver as a process: a thread that polls the coordinators and deletes the files that are
-//! released, and one for each kind of order. It listens on no port, and keeps only its notes of claims.
+//! released, and one for each kind of order. It listens on no port, and keeps nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
@@ -9,9 +9,7 @@ use std::time::Instant;
 use std::{io, thread};
 
 use mio::Waker;
-use tidemark_archive::writer::{
-    Activity, ClaimNote, Order, Releases, Task, ToIndexer, ToUploader, Uploader,
-};
+use tidemark_archive::writer::{Activity, Order, Releases, Task, ToIndexer, ToUploader, Uploader};
 use tidemark_archive::{Bucket, Url};
 use tidemark_dpr::NodeId;
 use tidemark_log::{UNARCHIVED_DIR, Volume, unarchived_shard};
@@ -73,9 +71,8 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
                 let shards =
                     BTreeSet::from_iter(names.iter().filter_map(|it| unarchived_shard(it)));
                 let (name, node, number) = (options.name, options.node, releases.begin_poll(names));
-                let (unarchived, claims) =
-                    (Vec::from_iter(shards), ClaimNote::read_all(&options.dir).ok());
-                let poll = ToIndexer::Poll { name, node, number, unarchived, claims };
+                let poll =
+                    ToIndexer::Poll { name, node, number, unarchived: Vec::from_iter(shards) };
                 links.broadcast(peers.values().map(|it| it.0), &poll);
             }
         }
@@ -90,8 +87,6 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
             while let Some(message) = frames.next_message() {
                 match message {
                     ToUploader::Colleagues(all) => colleagues.extend(all),
-                    // If this fails, the next poll shows it, and the leader says it again.
-                    ToUploader::Claimed(note) => drop(note.keep(&options.dir)),
                     ToUploader::Progress(poll, progress) => {
                         // Those that are left are released again by the next answer.
                         let released = releases.handle_progress(poll, progress).into_iter();

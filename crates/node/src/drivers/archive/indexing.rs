@@ -1,15 +1,13 @@
 //! Runs the archive's [`Indexer`] in a coordinator's event loop. Two threads wait on the store for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 use std::{io, thread};
 
 use mio::Waker;
-use tidemark_archive::writer::{
-    Claim, ClaimNote, Indexer, Reply, Request, Sampler, ToIndexer, ToUploader,
-};
+use tidemark_archive::writer::{Indexer, Reply, Request, Sampler, ToIndexer, ToUploader};
 use tidemark_archive::{Bucket, Index, Url};
 use tidemark_coordinator::Coordinator;
 use tidemark_dpr::{NodeId, Now, Time};
@@ -45,9 +43,6 @@ struct Leading {
     indexer: Indexer,
     /// Each archiver's link, and when it last polled.
     archivers: BTreeMap<NodeId, (Link, Time)>,
-    note: ClaimNote,
-    /// The nodes that have said that they lack that note, and have not been sent it since.
-    without_note: BTreeSet<NodeId>,
     problem: Option<String>,
 }
 
@@ -81,12 +76,7 @@ impl Indexing {
     ) {
         match (message, &mut self.leading) {
             (ToIndexer::Poll { name, .. }, _) if name != self.options.name => {}
-            (ToIndexer::Poll { node, number, unarchived, claims, .. }, Some(leading)) => {
-                match claims.map(|it| it.contains(&leading.note)) {
-                    Some(true) => leading.indexer.note_claim(Claim::Made),
-                    Some(false) => _ = leading.without_note.insert(node),
-                    None => {}
-                }
+            (ToIndexer::Poll { node, number, unarchived, .. }, Some(leading)) => {
                 let old = leading.archivers.insert(node, (link, now));
                 if let Some((old, _)) = old.filter(|(old, _)| *old != link) {
                     leading.indexer.handle_gone(node);
@@ -116,13 +106,16 @@ impl Indexing {
         let leading = self.leading.get_or_insert_with(|| Leading {
             term,
             sampler: Sampler::default(),
-            indexer: Indexer::new(rand::random(), self.options.keep, now.wall),
+            indexer: Indexer::new(
+                rand::random(),
+                self.options.url.id(),
+                self.options.keep,
+                now.wall,
+            ),
             archivers: BTreeMap::new(),
-            note: ClaimNote::of(cluster.cluster, &self.options.url),
-            without_note: BTreeSet::new(),
             problem: None,
         });
-        let Leading { sampler, indexer, archivers, note, without_note, .. } = leading;
+        let Leading { sampler, indexer, archivers, .. } = leading;
         // One that may have been deposed would list an old cut at a new time.
         if leadership.is_confirmed
             && let Some(sample) =
@@ -138,21 +131,13 @@ impl Indexing {
             return;
         }
         self.turn_at = now.time + TURN_EVERY;
-        if !indexer.has_claimed() {
-            indexer.note_claim(Claim::unless_noted(cluster, |it| without_note.contains(&it)));
-        }
         while let Some(request) = indexer.poll_request(now.time, cluster) {
             let is_expiry = matches!(request, Request::Expire { .. });
             let thread = if is_expiry { &self.expiry } else { &self.index };
             thread.send((term, request)).expect("its thread lives as long as the process");
         }
         let orders = indexer.poll_orders(now.time, cluster);
-        // Before any order, so that a node has its note before it uploads.
-        if indexer.has_claimed() {
-            let links =
-                std::mem::take(without_note).into_iter().filter_map(|it| archivers.get(&it));
-            links.for_each(|it| coordinator.links().send(it.0, &ToUploader::Claimed(*note)));
-        }
+        let (status, unrecorded) = (indexer.status(now.wall, cluster), indexer.unrecorded(cluster));
         for (node, order) in orders {
             coordinator.links().send(archivers[&node].0, &ToUploader::Order(order));
         }
@@ -164,7 +149,6 @@ impl Indexing {
             }
             is_heard
         });
-        let status = indexer.status(now.wall);
         match (&leading.problem, &status.problem) {
             (None, Some(problem)) => tracing::warn!("the archive falls behind: {problem}"),
             (Some(_), None) => tracing::info!("the archive goes on"),
@@ -172,6 +156,7 @@ impl Indexing {
         }
         leading.problem.clone_from(&status.problem);
         coordinator.note_archive(status);
+        unrecorded.into_iter().for_each(|it| coordinator.record_archive(it));
         if indexer.is_promoted() {
             coordinator.close_as_replaced();
         }
