@@ -4,7 +4,7 @@
 //! *waiter*, and says when to send the command again.
 
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::Version;
+use tidemark_dpr::{Part, Seq, Version};
 
 /// Marks a blocking request. No command starts with these bytes, with or without a database prefix.
 const MARK: [u8; 2] = [0, 0xb0];
@@ -49,18 +49,22 @@ impl BlockingHead {
 pub struct Pinned<'a> {
     /// One that will mean the same later, unless a rollback undoes `last_change`.
     pub command: &'a [u8],
-    /// The newest uncommitted version that changed its keys, or else version 0.
-    pub last_change: Version,
+    /// No uncommitted change to its keys came later. Its version is 0 if there was none.
+    pub last_change: Seq,
 }
 
 impl Pinned<'_> {
     /// Ends a body whose command has been written.
-    pub fn finish(last_change: Version, out: &mut Vec<u8>) {
-        out.extend(last_change.0.to_le_bytes());
+    pub fn finish(last_change: Seq, out: &mut Vec<u8>) {
+        out.extend(last_change.version.0.to_le_bytes());
+        out.extend(last_change.part.0.to_le_bytes());
     }
 
     pub fn decode(body: &[u8]) -> Option<Pinned<'_>> {
-        let (command, version) = body.split_last_chunk()?;
-        Some(Pinned { command, last_change: Version(u64::from_le_bytes(*version)) })
+        let (rest, &part) = body.split_last_chunk()?;
+        let (command, &version) = rest.split_last_chunk()?;
+        let (version, part) =
+            (Version(u64::from_le_bytes(version)), Part(u32::from_le_bytes(part)));
+        Some(Pinned { command, last_change: Seq { version, part } })
     }
 }

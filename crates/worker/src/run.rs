@@ -1,7 +1,7 @@
 //! A request whose commands have been parsed and checked, as a shard is given it.
 
 use tidemark_command::{Command, CommandError, Route, shard_of};
-use tidemark_dpr::{ClientId, ShardId, Version};
+use tidemark_dpr::{ClientId, Seq, ShardId};
 use tidemark_proto::{Intent, Link, RequestFrame};
 
 /// Every command gets a reply, if only an error, and one frame must hold them all.
@@ -33,8 +33,8 @@ pub(crate) struct Blocking {
     /// Whether the worker could remember it as a waiter.
     pub has_room: bool,
     pub intent: Intent,
-    /// For a read, as [`Shard::last_change`](crate::shard::Shard::last_change) gives it.
-    pub last_change: Version,
+    /// For a read, the [`Pinned::last_change`](tidemark_proto::Pinned::last_change) of its keys.
+    pub last_change: Seq,
 }
 
 impl<'a> Run<'a> {

@@ -1,4 +1,3 @@
-# Expected to fail: open bug E204.
 """A blocked XREAD is told that a rollback undid its stream's last entry, though a mirror saved that entry.
 
 Promise: P137, and clients.md, Blocking commands: "a stall or an outage only delays the reply". UNBLOCKED is for a rollback that

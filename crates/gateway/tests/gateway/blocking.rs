@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_command::{Reply, encode_command};
-use tidemark_dpr::Version;
+use tidemark_dpr::{Part, Seq, Version};
 use tidemark_gateway::{ConnectionId, Port};
 use tidemark_proto::{BlockingHead, Busy, Intent, Outcome, Pinned};
 
@@ -207,7 +207,7 @@ fn a_reader_is_told_if_a_rollback_takes_what_its_dollar_stood_for() {
                 &format!("{}XREAD BLOCK 0 STREAMS s $", if has_token { &prefix } else { "" }),
             );
             let mut body = encoded("xread BLOCK 0 STREAMS s 3-0");
-            Pinned::finish(Version(1), &mut body);
+            Pinned::finish(Seq::whole(Version(1)), &mut body);
             rig.respond(Outcome::Blocked { was_first: true }, &Reply::Bulk(body));
             if is_spared {
                 rig.commit();
@@ -215,6 +215,22 @@ fn a_reader_is_told_if_a_rollback_takes_what_its_dollar_stood_for() {
             rig.roll_back();
             rig.confirm();
             assert_eq!(rig.hear_codes(id), if is_spared { "" } else { "-UNBLOCKED" });
+        });
+    }
+}
+
+#[test]
+fn a_dollar_is_judged_by_how_much_of_its_version_a_mirror_saved() {
+    for (saved_part, code) in [(1, "-UNBLOCKED"), (2, "")] {
+        on_each_port(|rig, id| {
+            rig.send(id, "XREAD BLOCK 0 STREAMS s $");
+            let mut body = encoded("xread BLOCK 0 STREAMS s 3-0");
+            Pinned::finish(Seq { version: Version(1), part: Part(2) }, &mut body);
+            rig.respond(Outcome::Blocked { was_first: true }, &Reply::Bulk(body));
+            rig.hold(saved_part);
+            rig.roll_back();
+            rig.confirm();
+            assert_eq!(rig.hear_codes(id), code);
         });
     }
 }

@@ -70,6 +70,12 @@ impl Shard {
         Some(source.seq_of_reply(self.versions.open(), self.has_unpublished_changes()))
     }
 
+    /// All that has run in `version` so far survives if this does.
+    #[inline]
+    pub fn latest_seq_in(&self, version: Version) -> Seq {
+        self.newest_seq().filter(|it| it.version == version).unwrap_or(Seq::whole(version))
+    }
+
     /// Ends a `Streamed` reply. Only a read that asks for the last change names a sealed version.
     /// The link that it is `owed_to` will be told when that part is mirrored.
     #[inline]
@@ -79,14 +85,14 @@ impl Shard {
         owed_to: Option<Link>,
         out: &mut Vec<u8>,
     ) -> RanAt {
-        let (newest, stream) = self.newest_seq().zip(self.stream.as_mut()).expect("it is streamed");
-        let ran = if version == newest.version { newest.part } else { Part::WHOLE };
-        let (seq, mirrored) = (Seq { version, part: ran }, stream.mirrored());
+        let seq = self.latest_seq_in(version);
+        let stream = self.stream.as_mut().expect("it is streamed");
+        let mirrored = stream.mirrored();
         if let Some(link) = owed_to.filter(|_| seq > mirrored) {
             stream.owed.add(seq, link);
         }
         let mirrored = Some(mirrored).filter(|it| it.version == version);
-        Parts { ran, mirrored: mirrored.map_or(Part::ANY, |it| it.part) }.append_to(out);
+        Parts { ran: seq.part, mirrored: mirrored.map_or(Part::ANY, |it| it.part) }.append_to(out);
         RanAt::new(self.id, seq)
     }
 

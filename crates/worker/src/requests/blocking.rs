@@ -44,13 +44,14 @@ impl Requests {
             Standing::Empty => !self.waiters.has(name),
         };
         let mut run = Run::of(command);
+        let changed_in = if run.is_write { Version(0) } else { shard.last_change(&run) };
         run.blocking = Some(Blocking {
             has_turn,
             is_woken: standing == Standing::First,
             is_behind: standing == Standing::Behind,
             has_room: self.waiters.has_room_for(name, bytes),
             intent,
-            last_change: if run.is_write { Version(0) } else { shard.last_change(&run) },
+            last_change: shard.latest_seq_in(changed_in),
         });
         batch.push(Pending { link, client, frame, run }, &shard.store);
         let start = cx.links.out(link).len();

@@ -11,7 +11,7 @@ use tidemark_command::annex::Annex;
 use tidemark_command::reply::{Item, Reader};
 use tidemark_command::{Command, Route};
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{RanAt, Seq, Session, ShardId, Time, Version, WorldLine};
+use tidemark_dpr::{RanAt, Session, ShardId, Time, Version, WorldLine};
 use tidemark_proto::{Intent, Pinned, WaiterId};
 
 use super::{
@@ -111,8 +111,8 @@ impl Blocked {
     fn wait(&mut self, now: Time, (worldline, shard): (WorldLine, ShardId), body: &[u8]) {
         if let Some(Pinned { command, last_change }) = Pinned::decode(body) {
             self.command = command.to_vec();
-            let at = RanAt::new(shard, Seq::whole(last_change));
-            self.pinned_at = (last_change != Version(0)).then_some(Ran { worldline, at });
+            let at = RanAt::new(shard, last_change);
+            self.pinned_at = (at.version != Version(0)).then_some(Ran { worldline, at });
         }
         self.look_again(match self.until {
             _ if self.head.intent == Intent::Finish => now + LAST_LOOK_EVERY,
