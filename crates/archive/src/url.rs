@@ -45,7 +45,10 @@ impl FromStr for Url {
 
     fn from_str(text: &str) -> Result<Url, Self::Err> {
         const HOW: &str = "other URLs are not supported; give a directory, or s3://bucket/prefix";
+        // Other tools spell a bucket so, and a URL that has passed for a path loses a slash.
+        let means_s3 = ["s3:", "arn:"].iter().any(|start| text.to_lowercase().starts_with(start));
         match text.split_once("://") {
+            None if means_s3 => Err("write s3://bucket/prefix, or begin a directory with ./"),
             None if !text.is_empty() => Ok(Url::Directory(text.into())),
             Some(("file", path)) if path.starts_with('/') => Ok(Url::Directory(path.into())),
             Some(("s3", rest)) if rest.contains(['@', '?']) => Err(
@@ -112,6 +115,16 @@ mod tests {
         assert_eq!(shown("s3://game/"), Ok("s3://game".into()));
         for bad in ["", "gs://a", "file://a", "s3://", "s3://../a", "s3://a/b//c", "s3://k:s@a/b"] {
             assert!(shown(bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn another_spelling_of_a_bucket_is_not_taken_for_a_directory() {
+        for bucket in ["s3:/game/eu", "s3:game/eu", "S3:game", "arn:aws:s3:::game"] {
+            assert!(bucket.parse::<Url>().is_err(), "{bucket}");
+        }
+        for directory in ["./s3:/game", "s3", "2027-01-10T12:00"] {
+            assert_eq!(directory.parse(), Ok(Url::Directory(directory.into())));
         }
     }
 }
