@@ -372,6 +372,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 970 | [Writing the archive](970-writing-the-archive.md) |
 | 971 | [The archive goes on the record](971-the-archive-goes-on-the-record.md) |
 | 980 | [The archive's format, and reading it](980-reading-the-archive.md) |
+| 992 | [A shorter manual](992-a-shorter-manual.md) |
 
 ## Bugs
 

@@ -6,7 +6,7 @@
 
 It needs tclsh, and redis-server 7.0, against which it runs the same tests first: those that pass
 there are the ones that count. It prints each that fails here, and exits with 1 if they are more than
-a tenth. docs/commands.md gives the reasons.
+a tenth. journal/992-a-shorter-manual.md gives the reasons.
 """
 
 import argparse

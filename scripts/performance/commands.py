@@ -146,7 +146,8 @@ def valkey() -> Iterator[Server]:
 def commands(large: int = 500_000, word: str = "") -> None:
     """[ELEMENTS WORD]  each command, or those with WORD, on keys of 10 elements and of many, beside Valkey"""
     manual = (rig.ROOT / "docs/commands.md").read_text()
-    kinds = {name.lower(): kind for name, kind in re.findall(r"^\| `([A-Z_]+)[^`]*` \| (reads|writes|grows)", manual, re.MULTILINE)}
+    lists = re.findall(r"^- \*\*(Reads|Writes|Grows)(.*)", manual, re.MULTILINE)
+    kinds = {name.lower(): kind.lower() for kind, usages in lists for name in re.findall(r" `([A-Z_]+)", usages)}
     rows = [row.strip() for row in re.split("[;\n]", ROWS.strip())]
     names = {row: [part.split()[0] for part in row.split(" | ")] for row in rows}
     # A worker with 16 cores to choose from would poll, and that would count as its time.

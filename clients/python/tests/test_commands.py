@@ -72,8 +72,8 @@ class Commands(unittest.TestCase):
         cls.addClassCleanup(cls.cluster.stop)
 
     def test_every_command_that_a_session_can_run_has_a_method(self):
-        row = r"(?m)^\| `([A-Z_]+)\b[^`]*` \| (?:reads|writes|grows) \|"
-        names = ["delete" if n == "DEL" else n.lower() for n in re.findall(row, MANUAL.read_text())]
+        lists = "".join(re.findall(r"(?m)^- \*\*(?:Reads|Writes|Grows):\*\*(.*)", MANUAL.read_text()))
+        names = ["delete" if n == "DEL" else n.lower() for n in re.findall(r" `([A-Z_]+)", lists)]
         self.assertGreater(len(names), 100)
         # redis-py has a method for each subcommand.
         methods = {re.sub("^(xgroup|xinfo|memory)_.*", r"\1", it) for it in dir(tidemark.Session)}

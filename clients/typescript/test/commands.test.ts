@@ -14,7 +14,8 @@ after(() => (client.close(), redis.disconnect()));
 
 test("every command that a session can run has a method", async () => {
   const session = await client.session();
-  const rows = [...manual.matchAll(/^\| `([A-Z_]+)\b[^`]*` \| (?:reads|writes|grows) \|/gm)];
+  const lists = manual.match(/^- \*\*(?:Reads|Writes|Grows):\*\*.*/gm)!.join("");
+  const rows = [...lists.matchAll(/ `([A-Z_]+)/g)];
   assert.ok(rows.length > 100);
   assert.deepEqual(rows.map((row) => row[1].toLowerCase()).filter((it) => !(it in session)), []);
 });

@@ -7,49 +7,31 @@ use crate::commands::{Definition, FAMILIES};
 const PREAMBLE: &str = "\
 # Commands
 
-<!-- Generated from the command table: UPDATE_DOCS=1 cargo test -p tidemark-store manual -->
+<!-- Generated: UPDATE_DOCS=1 cargo test -p tidemark-store manual -->
 
-These are the commands that a shard executes. Unless a row says otherwise, each is one operation of its
-session, and its replies and error texts are those of Redis 7.0. Newer commands and options are as
-in Valkey 9.1, and so are scores, which have the fewest digits that read back as the same number.
-Tests compare with both on random sequences. The `SESSION` commands, [`CHAIN`](contract.md#chains) and
-[`CHAIN ONCE key seconds`](contract.md#a-trade-happens-once) are in [the contract](contract.md). Commands about the
-connection, such as `HELLO`, `AUTH` and `MULTI`, are answered by the gateway.
+Shards run these commands as Redis 7.0 does, with the same replies and error texts, except where this page says otherwise.
+Newer commands and options are as in Valkey 9.1, and so is the printing of scores. Tests compare with both on random sequences.
+`COMMAND DOCS name` says what each does. [The contract](contract.md) has `SESSION` and `CHAIN`, and
+[the gateway itself answers](clients.md#other-commands) commands about the connection.
+There is no `DUMP`, `RESTORE`, `MOVE`, `SWAPDB` or `BYPOLYGON`.
 
-For all of them:
+| A command listed under | Means |
+| --- | --- |
+| *Grows* | It gets `OOM` at the memory limit, or if it would end over 2 MiB past it. Other writes get `OOM` only if they would add a deadline, longer name, set, consumer or pending entry beyond those 2 MiB. `XREADGROUP` first gives fewer entries |
+| *Every shard* | It has no key, and cannot share a transaction with a command that has. In a [numbered database](contract.md#numbered-databases) it runs on one shard |
+| *Own connection* | It needs a stock Redis client, since our libraries share their connections |
 
-- In database 0, the keys of one command must be in one slot, as in Redis Cluster. Use `{tags}`.
-  In databases 1 to 15 any keys can be used together, and a command marked *every shard* runs on one.
-- A command marked *grows* is refused with `OOM` at the memory limit, and also if it would end more
-  than 2 MiB past that limit. So is any other that would add a deadline, a longer name, a set, a consumer or a
-  pending entry beyond those 2 MiB. `XREADGROUP` first gives fewer entries, so a group that acknowledges can go on. Nothing is evicted.
-- A command marked *every shard* has no key, and cannot share a transaction with one that has.
-- A command marked *own connection* is for a stock client. Our session libraries share their connections, and have no method for it.
-- A key's deadline is judged by the clock of the shard's machine. An expiry is a logged delete, so
-  a key that has been seen to expire does not come back when a clock does.
-- The same holds for a hash's field, and a hash goes with its last field. When thousands of its fields expire
-  together, they are removed between requests. No command sees them meanwhile, but the key exists until then,
-  and with more than 500,000 left to remove, a command on the whole hash, even `HLEN`, is too much work.
-- A string holds at most 64 MiB, and the reply to one command or transaction 128 MiB. One whose reply
-  would be longer gets an error, and changes nothing.
-- A command or transaction that would take [too much work](#too-much-work) is refused, and changes nothing.
-- Numbers are decimal and shorter than 5 KiB, and an argument is read whole.
-  Redis also happens to accept hexadecimal
-  floats, a space before a bound on scores, and an option that goes on after a zero byte.
-- The order of a hash's fields or a set's members can change in a rollback or a restart. A cursor
-  of `SCAN` or its relatives stays good across both, and across a move of its shard. It means
-  nothing to a cluster that was restored, copied or rewound, or that has a new key for tokens.
-
-Not supported: `DUMP`, `RESTORE`, `MOVE`, `SWAPDB` and `BYPOLYGON`.
+- A string holds 64 MiB, and the reply to a command or transaction 128 MiB. One whose reply would be longer fails, and changes nothing.
+- Deadlines follow the clock of the shard's machine. An expiry is logged as a deletion, so a clock that goes back revives no key that was seen to expire.
+- Hash fields expire likewise, and a hash goes with its last field. Thousands that expire together are hidden at once and removed between requests, and the key exists
+  until then. While over 500,000 remain, any command on the whole hash, even `HLEN`, is too much work.
+- Numbers are decimal and under 5 KiB. Redis also accepts hexadecimal floats, a space before a score's bound, and bytes after a zero byte in an option.
+- A rollback or restart can reorder a hash or set. A scan's cursor survives both, and a move of its shard, but not a restore, copy, rewind or new key for tokens.
 
 ## Too much work
 
-A command runs to its end while its worker's other requests wait, as in Redis. Here every other
-worker's commits wait too, so a command or transaction may do only a few hundred milliseconds of
-work. Work is counted and not timed, so the bound is the same on any machine and under any load.
-Only [Lua](#lua) is timed too, by the processor time that it uses, since not all of its work can be counted.
-Past it, the command or the whole transaction is undone and gets `ERR too much work…`. That is its
-own error: it takes one number in its session, and `SESSION RETRY` of a write gives it again.
+While a command runs, its worker's other requests wait, and so do all commits. So a command or transaction may do only a few hundred milliseconds of work.
+Past that it is undone, and gets `ERR too much work…` as its [own error](contract.md#sessions). Work is counted and not timed, so the bound is the same on any machine.
 
 | With short elements, one command can | Up to about | Beyond that |
 | --- | --- | --- |
@@ -68,82 +50,85 @@ Long names and values count by their bytes, and a long key name counts again for
 
 ## Lua
 
-Scripts are Lua 5.1 with `redis`, `cjson`, `cmsgpack`, `struct` and `bit`, as in Redis. A script is one
-operation: it commits or rolls back whole.
+Scripts are Lua 5.1 with `redis`, `cjson`, `cmsgpack`, `struct` and `bit`. A script commits or rolls back whole. As in Redis, one that fails by its own error keeps what it had done.
 
-- In database 0 it may use any key in the slot of the keys that it declares, and must declare one. In
-  databases 1 to 15 it may use any key. It cannot `SELECT`, `FLUSHALL`, or ask the gateway for `INFO` and the like.
-- One that does too much work, or takes more than 128 MiB of Lua's memory, is undone and refused. Work
-  includes half of its processor time, if that is more than was counted. Its source may have 1 MiB.
-  One that deletes many keys may take up to twice the work and time.
-- One that fails by its own error keeps what it had done, as in Redis.
-- At the memory limit a script may read and delete. One that adds more than it frees is undone and gets `OOM`, whatever its flags.
-  But one whose first change removes something or moves a list's element, as a queue's consumer does, may use the 2 MiB past the limit.
-  Between scripts, each worker keeps up to 8 MiB for Lua outside that limit.
-- `SCRIPT LOAD` and `FUNCTION LOAD` visit every shard in turn, and on the fast port too they are answered only once
-  committed. What they load is in backups, and outlives restarts and `FLUSHALL`. Neither takes a token, or is allowed
-  in a transaction. After `INDOUBT`, `ROLLBACK` or a broken connection, send it again. Until then a script may be
-  missing from some shards. A change to the functions reaches all of them within seconds, or none.
-- Loaded scripts may take 8 MiB in all, and so may functions. A worker with less than 2 GiB free allows
-  a 256th of what is free, or 128 KiB. Every shard keeps a copy, and a worker's copies must fit in half of its free memory plus 1.5 MiB.
-- `EVAL` stores nothing. Each thread of a gateway remembers the last 500 scripts that it was sent, up to 4 MiB, so
-  `EVALSHA` finds them on the same connection. With a pool of connections or a native client, load the script or use `EVAL`.
-  Only the thread that gets `SCRIPT FLUSH` forgets them.
-- `pairs` finds nothing in `_G` or a library's table, and the settings of `cjson` last for one script.
-  `redis.log`, `redis.set_repl` and `collectgarbage` do nothing, and there is no debugger.
-- A table with more than 1,024 keys outside its array part gives them in an order that differs from run to run.
-  Keys of over 1 KiB come in another order than in Redis.
-- A library's variables are only a cache. Each worker has its own, and they start afresh at any time, as when a call is undone.
+- **Keys.** In database 0 a script must declare a key, and may use any in that slot. It cannot run `SELECT`, `FLUSHALL` or the gateway's commands, such as `INFO`.
+- **Limits.** Its source may have 1 MiB. It is undone if it takes over 128 MiB of Lua's memory, or does too much work. Since not all of Lua's work can be counted,
+  half of its processor time counts if that is more. A script that deletes many keys may take twice as much.
+- **At the memory limit,** a script that adds more than it frees is undone with `OOM`, whatever its flags. So that queues can drain, one whose first change
+  removes something or moves a list's element may go 2 MiB past the limit. Each worker keeps up to 8 MiB for Lua outside that limit.
+- **Loading.** `SCRIPT LOAD` and `FUNCTION LOAD` are answered once committed, on every port. What they load is in backups, and outlives restarts and `FLUSHALL`.
+  After `INDOUBT`, `ROLLBACK` or a broken connection, send them again, or some shards may lack a script. A change to the functions reaches all shards within seconds, or none.
+- **Room.** Loaded scripts may take 8 MiB in all, and so may functions. A worker with under 2 GiB free allows a 256th of that, or 128 KiB.
+  Every shard keeps a copy, and a worker's copies must fit in half of its free memory plus 1.5 MiB.
+- **`EVAL` stores nothing.** A gateway's thread only remembers its last 500 scripts, up to 4 MiB, until that thread gets `SCRIPT FLUSH`.
+  So `EVALSHA` finds them on the same connection, but a pool or a native client must load them.
+
+Unlike in Redis:
+
+- `pairs` finds nothing in `_G` or a library's table. It gives keys of over 1 KiB in another order, and over 1,024 keys outside a table's array part in no fixed order.
+- `redis.log`, `redis.set_repl` and `collectgarbage` do nothing, `cjson`'s settings last for one script, and there is no debugger.
+- Each worker has its own copy of a library's variables, and may reset it at any time.
 - A reply nests at most 28 deep. RESP3's booleans, big numbers and verbatim strings become integers and strings.
 ";
 
-/// What follows the tables.
+/// What follows the families.
 const EPILOGUE: &str = "
 ## Redis's own tests
 
-[`scripts/redis-suite.py`](../scripts/redis-suite.py) runs Redis 7.0.15's tests of its data types, keys,
-expiry, transactions, scripts and messages against database 9 on the fast port. It leaves out those that
-the suite marks as needing `DEBUG` or replication, and ignores encodings. Of the 1,473 that Redis passes,
-1,389 pass here (94.3%), as measured on a development build of 0.2.0 on a busy machine. These are the other 84.
-
-| Why | Tests | Which |
-| --- | --- | --- |
-| Nothing spans two databases | 16 | *MOVE* (5), *COPY* (4), *SWAPDB* (3), *SELECT inside Lua* (2), *Flushall while watching*, *WATCH is able to remember the DB* |
-| The only keyspace notification is `expired`, and the pattern `*` [does not get it](clients.md#messages) | 15 | Every *Keyspace notifications* test |
-| A command is missing | 13 | `DUMP` and `RESTORE` (5), `INFO errorstats` (3), `CLIENT UNBLOCK` (2), `CLIENT REPLY OFF`, `SAVE`, `SHUTDOWN` |
-| Settings cannot be changed by a command | 10 | Those that set `maxmemory` (8), *not enough good replicas*, *MULTI with config error* |
-| A script that runs too long is undone, so nobody gets `BUSY` or kills one | 10 | *Timedout…* (6), *…and script timeout* (4) |
-| They look at how Redis is built | 7 | *XADD* and *XTRIM with LIMIT*, *SETBIT/BITFIELD only increase dirty*, *SCRIPTING FLUSH ASYNC*, *trim on SET*, *PFADD / PFCOUNT cache invalidation*, *GEORADIUSBYMEMBER crossing pole search* |
-| We answer as Valkey does | 5 | *ZSCORE* and *ZMSCORE* (4), *BITCOUNT syntax error* |
-| They expect one thread's order between two connections. Which of them fail varies | 2 | *Blocking XREADGROUP* (2). In other runs also some of `UNSUBSCRIBE`, `BRPOPLPUSH` and `BLMOVE` (here the move comes after the push's reply) |
-| That build took over 60 s | 3 | *EVAL does not leak in the Lua stack* (2), *Fuzzing dense/sparse encoding* |
-| One of the above left a client blocked or in another database | 2 | *BLPOP: with 0.001 timeout*, *WATCH will consider touched expired keys* |
-| A refused `WATCH` aborts its transaction | 1 | *WATCH inside MULTI is not allowed* |
+[`scripts/redis-suite.py`](../scripts/redis-suite.py) runs Redis 7.0.15's tests against a numbered database, except those that need `DEBUG` or replication.
+A build of 0.2.0 passed 1,389 of 1,473. [The other 84](../journal/992-a-shorter-manual.md#rediss-own-tests) mostly need two databases, more keyspace notifications,
+settings that a command can change, a script that can be killed, or a missing command such as `SAVE`, `SHUTDOWN`, `CLIENT UNBLOCK` or `INFO errorstats`.
 ";
 
-/// The reference for users, in Markdown.
+/// The reference for users, in Markdown. Each family lists its commands by kind, and then how they differ from Redis's.
+/// The Python and TypeScript libraries' tests read those lists, and so does `scripts/performance`.
 fn manual() -> String {
     let mut text = String::from(PREAMBLE);
     for family in FAMILIES {
         text += &format!("\n## {}\n\n", family.title);
-        text += "| Command | Kind | What it does | Unlike Redis |\n| --- | --- | --- | --- |\n";
-        text.extend(family.commands.iter().map(row));
+        for (kind, usages) in grouped(family.commands.iter().map(|it| (kind(it), usage(it)))) {
+            text += &format!("- **{kind}:** {usages}\n");
+        }
+        let unlike_redis = family.commands.iter().filter(|it| !it.difference.is_empty());
+        for (difference, names) in grouped(unlike_redis.map(|it| (it.difference, name(it)))) {
+            text += &format!("\n{names}: {difference}\n");
+        }
     }
     text + EPILOGUE
 }
 
-fn row(Definition { spec, syntax, difference, .. }: &Definition) -> String {
-    let usage = format!("{} {}", spec.name.to_uppercase(), syntax.replace('|', "\\|"));
+/// Each label in the order in which it first comes, with a list of its items as code.
+fn grouped<L: PartialEq>(items: impl Iterator<Item = (L, String)>) -> Vec<(L, String)> {
+    let mut groups: Vec<(L, String)> = Vec::new();
+    for (label, item) in items {
+        match groups.iter_mut().find(|(it, _)| *it == label) {
+            Some((_, list)) => *list += &format!(", `{item}`"),
+            None => groups.push((label, format!("`{item}`"))),
+        }
+    }
+    groups
+}
+
+fn name(command: &Definition) -> String {
+    command.spec.name.to_uppercase()
+}
+
+fn usage(command: &Definition) -> String {
+    format!("{} {}", name(command), command.syntax).trim().to_owned()
+}
+
+fn kind(Definition { spec, .. }: &Definition) -> String {
     let access = match spec.access {
-        _ if spec.keys == Keys::Nested => "as its commands",
-        Access::Read => "reads",
-        Access::Write => "writes",
-        Access::Grow => "grows",
+        _ if spec.keys == Keys::Nested => "As its commands",
+        Access::Read => "Reads",
+        Access::Write => "Writes",
+        Access::Grow => "Grows",
     };
     let reach =
         if matches!(spec.keys, Keys::Shard | Keys::Everything) { ", every shard" } else { "" };
     let reach = if spec.needs_own_connection() { ", own connection" } else { reach };
-    format!("| `{}` | {access}{reach} | {} | {} |\n", usage.trim(), spec.summary, difference)
+    format!("{access}{reach}")
 }
 
 /// The source of `tidemark_command::SPECS`.

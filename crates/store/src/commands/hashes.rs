@@ -38,7 +38,7 @@ pub const FAMILY: Family = Family {
             .differs(DECIMAL),
         write("hdebit", 4, hdebit)
             .doc("key field amount", "Takes from a field, or fails with `INSUFFICIENT`.")
-            .differs("An addition. It never goes below zero. A missing field holds 0."),
+            .differs("Ours. It subtracts from a field as `DEBIT` does from a key."),
         read("hrandfield", -2, hrandfield)
             .doc("key [count [WITHVALUES]]", "Returns random fields.")
             .differs(pick::BOUNDED),

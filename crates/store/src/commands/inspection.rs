@@ -35,11 +35,11 @@ pub const FAMILY: Family = Family {
         read("hotkeys", -1, hotkeys)
             .keys(Keys::Everything)
             .doc("[count]", "Lists the busiest keys, each as its recent commands, name and database.")
-            .differs("It is ours. One command in 128 is sampled, and the figures halve every 10 s."),
+            .differs("Ours. It gives the busiest keys, each as its count, name and database. One command in 128 is sampled, and the counts halve every 10 s."),
         read("commandstats", -1, commandstats)
             .keys(Keys::Everything)
             .doc("[RESET]", "Counts the commands that each shard has run since it was loaded.")
-            .differs("It is behind `INFO commandstats` and `CONFIG RESETSTAT`. No command is timed."),
+            .differs("Ours. It counts commands for `INFO commandstats`, and times none."),
     ],
 };
 

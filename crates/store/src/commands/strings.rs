@@ -64,7 +64,7 @@ pub const FAMILY: Family = Family {
             .differs("It is too much work if their lengths multiply to more than 60,000,000."),
         write("debit", 3, debit)
             .doc("key amount", "Takes from a counter, or fails with `INSUFFICIENT`.")
-            .differs("An addition. It never goes below zero. A missing key holds 0."),
+            .differs("Ours. It subtracts, but never [below zero](contract.md#chains). A missing key holds 0."),
     ],
 };
 
