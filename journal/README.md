@@ -696,6 +696,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B156 | [A stop that begins seconds later still cuts a slow pipeline](bug-B156-later-stop-cuts-a-slow-pipeline.md) |
 | B200 | [redis-py calls a watched transaction that ran "not executed"](bug-B200-spare-halted-hides-indoubt.md) |
 | B300 | [Tokens' replies change places behind an `UNWATCH`](bug-B300-tokens-replies-change-places.md) |
+| B520 | [An order that a gateway has held up runs twice](bug-B520-held-up-order-runs-twice.md) |
 | B149 | [A restart parts a transaction from its watch on a gateway's ports](bug-B149-restart-parts-a-watch-at-a-gateway.md) |
 | B180 | [A cluster that refuses every write for memory is `healthy`](bug-B180-full-cluster-is-healthy.md) |
 | B151 | [A clean stop cuts a slow pipeline, and it runs twice](bug-B151-clean-stop-cuts-a-slow-pipeline.md) |

@@ -2,6 +2,8 @@
 //!
 //! Each gives the session an entry in the table, and ends in exactly one completion.
 
+use std::time::Duration;
+
 use tidemark_command::chain;
 use tidemark_dpr::{Now, Session, Stamp, Time};
 use tidemark_proto::{MAX_REQUEST_BYTES, ReplyLimit};
@@ -33,7 +35,22 @@ impl<T> Core<T> {
         limit: ReplyLimit,
         tag: T,
     ) {
-        self.start(now, session.into(), call, (limit, OnDeferral::Wait), None, tag);
+        self.submit_in_time(now, session, call, limit, None, tag);
+    }
+
+    /// The same, but a chain that has no token is not begun after `time_left`. One that its home has
+    /// recorded by then is still answered. Any other fails at its deadline.
+    #[inline(always)]
+    pub fn submit_in_time(
+        &mut self,
+        now: Now,
+        session: impl Into<Lent>,
+        call: Call<'_>,
+        limit: ReplyLimit,
+        time_left: Option<Duration>,
+        tag: T,
+    ) {
+        self.start(now, session.into(), call, (limit, OnDeferral::Wait, time_left), None, tag);
     }
 
     /// The same, for commands that could also be sent apart, in case the shard defers only some.
@@ -47,7 +64,7 @@ impl<T> Core<T> {
         on_deferral: OnDeferral,
         tag: T,
     ) {
-        self.start(now, session.into(), call, (limit, on_deferral), None, tag);
+        self.start(now, session.into(), call, (limit, on_deferral, None), None, tag);
     }
 
     /// For the metrics: the caller will keep the reply to the request that it has just submitted until
@@ -74,7 +91,7 @@ impl<T> Core<T> {
             now,
             Lent { session, seen },
             call,
-            (limit, OnDeferral::Wait),
+            (limit, OnDeferral::Wait, None),
             Some(request),
             tag,
         );
@@ -97,7 +114,7 @@ impl<T> Core<T> {
         now: Now,
         lent: Lent,
         call: Call<'_>,
-        (reply_limit, on_deferral): (ReplyLimit, OnDeferral),
+        (reply_limit, on_deferral, time_left): (ReplyLimit, OnDeferral, Option<Duration>),
         earlier: Option<&Returned>,
         tag: T,
     ) {
@@ -110,6 +127,9 @@ impl<T> Core<T> {
         let (unanswered_in, is_chain) =
             (earlier.and_then(|it| it.unanswered_in), commands.starts_with(&chain::PREFIX));
         let chain = earlier.map_or_else(|| is_chain.then(|| self.count_chain()), |it| it.chain);
+        if let Some((chain, time_left)) = chain.zip(time_left) {
+            self.attendance.limit_chain(now, chain, time_left);
+        }
         let (kind, stamp, made_in) = match mode {
             Mode::Native | Mode::Plain if is_chain => {
                 (Kind::OneChain, Stamp::default(), session.worldline())

@@ -3,6 +3,8 @@
 //! After a pause, the core may hear of a shard's new owner before its caller hears who has hung up.
 //! So if it has been left unattended, it sends no request until the caller has caught up.
 
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use tidemark_dpr::{Now, ShardId, Time};
@@ -16,9 +18,28 @@ pub(super) struct Attendance {
     latest: Option<(Now, Duration)>,
     /// Set while requests are held: for how long the caller was away.
     pub absence: Option<Duration>,
+    /// The chains that may begin only for so long after they were submitted.
+    time_left: BTreeMap<NonZeroU32, (Now, Duration)>,
 }
 
 impl Attendance {
+    #[cold]
+    pub fn limit_chain(&mut self, now: Now, chain: NonZeroU32, time_left: Duration) {
+        self.time_left.insert(chain, (now, time_left));
+    }
+
+    pub fn forget_chain(&mut self, chain: NonZeroU32) {
+        self.time_left.remove(&chain);
+    }
+
+    #[cold]
+    pub fn is_too_late_for(&self, time: Time, chain: NonZeroU32) -> bool {
+        self.time_left.get(&chain).is_some_and(|&(since, time_left)| {
+            let wall = self.latest.map_or(since.wall, |(at, _)| at.wall);
+            elapsed(since, Now { time, wall }) >= time_left
+        })
+    }
+
     #[inline]
     pub fn watch(&mut self, now: Now) {
         if let Some((at, limit)) = self.latest

@@ -70,6 +70,14 @@ impl<T> Core<T> {
             let why = format!("ERR the cluster has no shard {}", run.shard);
             return self.complete(key, Err(Failure::Invalid(why)));
         };
+        if run.chain.is_some_and(|chain| self.attendance.is_too_late_for(now, chain)) {
+            reached("client: a chain may no longer begin");
+            if !run.is_doubtful() {
+                return self.park(key, Until::Decided);
+            }
+            // Its home judges it by its old stamp, unless it is a retry.
+            run.was_doubted = false;
+        }
         if run.kind.is_ours() && !run.is_doubtful() {
             run.stamp = self.subscription.stamp;
         }
@@ -315,6 +323,11 @@ impl<T> Core<T> {
             }
             Outcome::Stale if run.kind.is_ours() => self.complete(key, Err(Failure::InDoubt)),
             Outcome::Stale => self.complete(key, Err(Failure::Stale)),
+            Outcome::Doubted
+                if run.chain.is_some_and(|it| self.attendance.is_too_late_for(now, it)) =>
+            {
+                self.park(key, Until::Decided);
+            }
             // Only this client could have released its receipt, so it has not run.
             Outcome::Doubted if run.kind == Kind::OneChain && !run.was_doubted => {
                 reached("client: a doubted chain is sent as a retry");
@@ -621,6 +634,9 @@ impl<T> Core<T> {
     #[inline(never)]
     fn complete(&mut self, key: Key, result: Result<Answer, Failure>) {
         self.retire(key, result.as_ref().ok().and_then(|answer| answer.at));
+        if let Goal::Run(Run { chain: Some(chain), .. }) = self.table[key].goal {
+            self.attendance.forget_chain(chain);
+        }
         if matches!(&self.table[key].goal, Goal::Run(run) if run.kind == Kind::OneChain && run.is_doubtful())
             && !matches!(result, Err(Failure::TooLong(_)))
         {

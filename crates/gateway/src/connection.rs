@@ -238,6 +238,7 @@ impl Connection {
         self.resume_silence(turn);
         let (now, has_sent_all) = (turn.now.time, self.unsent().is_empty());
         self.conversation.client.begin_turn(now);
+        self.review_backlog(turn);
         self.input_at.get_or_insert(now);
         self.conversation.note_input_buffer(&self.input);
         (self.backlog_bytes, self.parked_until) = (turn.room.backlog_bytes, None);
@@ -361,6 +362,7 @@ impl Connection {
         self.input.take(bytes);
         self.deadlines.take(bytes);
         self.sightings.awaited_since = None;
+        self.sightings.backlog.bytes = self.sightings.backlog.bytes.saturating_sub(bytes);
     }
 
     #[inline]

@@ -419,7 +419,9 @@ impl Gateway {
         let turn = Turn {
             now,
             deadline,
+            due: deadline,
             is_overdue,
+            is_backlog: false,
             may_be_given_up: false,
             awaits_hang_up: false,
             id,

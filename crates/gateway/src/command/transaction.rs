@@ -1,5 +1,7 @@
 //! Transactions and chains, as they are gathered, and the watches that guard them.
 
+use std::time::Duration;
+
 use tidemark_command::chain::{Chain, ChainError, Name, Rules};
 use tidemark_command::{
     Command, Database, Route, Watcher, chain, encode_command, parse_int, slot_of,
@@ -55,6 +57,11 @@ impl Transaction {
 
     pub fn has_name(&self) -> bool {
         !self.name.is_empty()
+    }
+
+    /// For how long the outcome of a `CHAIN ONCE` is kept.
+    pub fn lifetime(&self) -> Option<Duration> {
+        Name::split(&self.name).ok()?.0.map(Name::lifetime)
     }
 
     /// A command was refused, so `EXEC` will be too.

@@ -28,8 +28,18 @@ struct ReadOut {
     bytes: usize,
 }
 
+/// The input that may have waited through a gap, here or on its way.
+#[derive(Default)]
+pub struct Backlog {
+    /// How much of the input that is.
+    pub bytes: usize,
+    /// Until when more of it may come. If that is within the gap, input has yet to resume.
+    until: Time,
+}
+
 #[derive(Default)]
 pub struct Sightings {
+    pub backlog: Backlog,
     opened_at: Time,
     /// Its end has been announced, though input may be left before that.
     has_hung_up: bool,
@@ -88,6 +98,32 @@ impl Connection {
             true => Presence::There,
             false => Presence::Unknown,
         }
+    }
+
+    /// Call it before the turn notes when the latest input came.
+    #[inline]
+    pub(super) fn review_backlog(&mut self, turn: &Turn) {
+        if turn.gaps.suspects(self.sightings.opened_at, turn.now.time) {
+            self.extend_backlog(turn.gaps.seen_at, turn.now.time);
+        }
+    }
+
+    /// A backlog is given its longest time to arrive, from when it begins to, and there is room for it.
+    #[cold]
+    fn extend_backlog(&mut self, gap: Time, now: Time) {
+        let (unread, is_full) = (self.input.bytes().len(), self.presence() == Presence::Unknown);
+        let end = if is_full { Time(u64::MAX) } else { now + HANG_UP_DELAY * MAX_DELAYS };
+        let Backlog { bytes, until } = &mut self.sightings.backlog;
+        if *until <= gap {
+            if self.input_at.is_none() && unread > 0 {
+                *until = end;
+            }
+        } else if now >= *until {
+            return;
+        } else if is_full || end < *until {
+            *until = end;
+        }
+        *bytes = unread;
     }
 
     /// Whether its commands must wait for a poll that brings no more of them.

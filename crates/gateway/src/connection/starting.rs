@@ -80,6 +80,7 @@ impl Connection {
             self.starve();
             return Ok(false);
         };
+        (turn.due, turn.is_backlog) = (due, self.sightings.backlog.bytes > 0);
         turn.is_overdue = due <= turn.now.time;
         turn.may_be_given_up = self.conversation.client.may_have_given_up(due);
         let began = self.sightings.awaited_since.take().unwrap_or(turn.now.time);

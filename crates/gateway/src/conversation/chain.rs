@@ -8,6 +8,11 @@
 //!
 //! `CHAIN ONCE` is safe to send again, so any library may use it. Before `SESSION BEGIN` it has a session
 //! of its own on every port, waits for no other command, holds none up, and halts nothing.
+//!
+//! Its client may have sent it elsewhere without hanging up, and that attempt's outcome will expire. So it
+//! is not begun once it may be half as old as its name's seconds. The other half is for its way to the home.
+
+use std::time::Duration;
 
 use tidemark_client_core::{Answer, Failure, Mode};
 use tidemark_dpr::{Session, ShardId};
@@ -28,8 +33,10 @@ impl Conversation {
     }
 
     pub fn exec_chain(&mut self, turn: &mut Turn) -> Start<Step> {
-        if self.client.may_resend() && self.transaction().is_some_and(Transaction::has_name) {
-            return self.start_lone_chain(turn);
+        let lifetime = self.transaction().and_then(Transaction::lifetime);
+        let time_left = lifetime.map(|it| (it / 2).saturating_sub(turn.command_age()));
+        if let Some(time_left) = time_left.filter(|_| self.client.may_resend()) {
+            return self.start_lone_chain(turn, time_left);
         }
         self.require_session_if(true)?;
         if self.port == Port::Session {
@@ -45,11 +52,11 @@ impl Conversation {
         let mode = if self.port == Port::Session { Mode::Native } else { Mode::Plain };
         let to =
             Dispatch { shard: turn.shard_of(slot), operations: 1, mode, deadline: turn.deadline };
-        self.submit(turn, session, to, Pending::Chain { bytes });
+        self.submit(turn, session, to, Pending::Chain { bytes, time_left });
         Ok(Step::Taken)
     }
 
-    fn start_lone_chain(&mut self, turn: &mut Turn) -> Start<Step> {
+    fn start_lone_chain(&mut self, turn: &mut Turn, time_left: Duration) -> Start<Step> {
         self.allow_attempt(turn, true, true)?;
         let chain = self.transaction.take().expect("the caller checked");
         let slot = chain.encode_chain(turn.scratch, self.database)?;
@@ -59,7 +66,7 @@ impl Conversation {
         }
         let to = Dispatch { shard, operations: 1, mode: Mode::Plain, deadline: turn.deadline };
         let session = turn.core.new_session();
-        self.submit(turn, session, to, Pending::LoneChain { shard, bytes });
+        self.submit(turn, session, to, Pending::LoneChain { shard, bytes, time_left });
         Ok(Step::Taken)
     }
 

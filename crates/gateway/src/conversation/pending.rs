@@ -3,6 +3,8 @@
 //! It keeps its place in the queue, with a note of what to do next. A request whose replies prove
 //! too long is deferred, and sent again when it is first in line and there is room for them.
 
+use std::time::Duration;
+
 use tidemark_client_core::{Answer, Call, Failure, Lent, Mode};
 use tidemark_dpr::{Session, ShardId, Time};
 
@@ -31,11 +33,13 @@ pub enum Pending {
     /// A chain that has no token.
     Chain {
         bytes: usize,
+        time_left: Option<Duration>,
     },
     /// A `CHAIN ONCE` that belongs to no session, and runs in no order with other commands.
     LoneChain {
         shard: ShardId,
         bytes: usize,
+        time_left: Duration,
     },
     /// The commit that withheld replies wait for.
     Commit,
@@ -62,7 +66,7 @@ impl Pending {
             Pending::Sweep(sweep) => (0, sweep.held_bytes()),
             Pending::TokenCall(token_call) => (token_call.held_bytes(), 0),
             Pending::PlainLoad(reply) => (0, reply.len()),
-            Pending::Chain { bytes } | Pending::LoneChain { bytes, .. } => (*bytes, 0),
+            Pending::Chain { bytes, .. } | Pending::LoneChain { bytes, .. } => (*bytes, 0),
             Pending::Inquiry(_) | Pending::Commit => (0, 0),
         };
         Holdings { running, replies, ..Holdings::default() }
@@ -127,6 +131,11 @@ impl Conversation {
             Pending::TokenCall(token_call) => Some(token_call.basis.point),
             _ => None,
         };
+        let time_left = match pending {
+            Pending::Chain { time_left, .. } => time_left,
+            Pending::LoneChain { time_left, .. } => Some(time_left),
+            _ => None,
+        };
         let is_withheld = self.client.may_resend() && matches!(pending, Pending::Run(_));
         let tag = self.suspend_for(turn, &session, pending, operations, grant.reserved_bytes);
         if let Some(blocked) = &self.blocked {
@@ -134,7 +143,14 @@ impl Conversation {
         }
         let call =
             Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
-        turn.core.submit_within(turn.now, Lent { session, seen }, call, grant.limit, tag);
+        turn.core.submit_in_time(
+            turn.now,
+            Lent { session, seen },
+            call,
+            grant.limit,
+            time_left,
+            tag,
+        );
         if is_withheld {
             turn.core.note_withheld();
         }

@@ -6,6 +6,7 @@
 //!
 //! - It starts nothing until it has been read to its end, where a hang-up would be.
 //! - If its client hangs up, no write of its that has no token is started or sent again.
+//! - Its *backlog*, the input that may have waited through the gap, counts as sent when the gap began.
 //!
 //! It stays suspect for as long again as the gap lasted, since TCP may take that long to resend.
 //! If a gap goes on, the gateway is *out of touch*, and cluster clients are sent away.
@@ -52,6 +53,9 @@ pub struct Gaps {
     is_waking: bool,
     /// When the present gap was first noticed.
     since: Option<Time>,
+    /// The last moment of the latest gap, and how long that had then lasted, with any that it followed closely.
+    pub seen_at: Time,
+    length: Duration,
     opened_before: Time,
     suspect_until: Time,
 }
@@ -74,6 +78,8 @@ impl Gaps {
             (self.touch, self.since) = (Touch::In, None);
             return false;
         }
+        let earlier = (now.time < self.suspect_until).then(|| self.age(now.time));
+        (self.seen_at, self.length) = (now.time, lag.max(absence.max(earlier).unwrap_or_default()));
         // The kernel may have accepted a connection that the driver has yet to.
         self.opened_before = now.time + lease;
         self.suspect_until = self.suspect_until.max(now.time + lease + lag.min(MAX_RESEND_DELAY));
@@ -101,6 +107,11 @@ impl Gaps {
     #[inline]
     pub fn needs_poll(&self) -> bool {
         self.is_waking
+    }
+
+    /// How long ago the latest gap began.
+    pub fn age(&self, now: Time) -> Duration {
+        self.length + (now - self.seen_at)
     }
 
     #[inline]

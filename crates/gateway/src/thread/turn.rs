@@ -40,8 +40,12 @@ pub struct Turn<'a> {
     pub now: Now,
     /// When the current command's time is up.
     pub deadline: Time,
+    /// One timeout after it arrived.
+    pub due: Time,
     /// Whether that command has already waited for the whole timeout.
     pub is_overdue: bool,
+    /// Whether it may have waited through the latest [gap](Gaps).
+    pub is_backlog: bool,
     /// Whether its client may have stopped waiting for it, and sent it again elsewhere.
     pub may_be_given_up: bool,
     /// Whether word of that may be on its way, so that no write without a token starts yet.
@@ -85,6 +89,14 @@ impl Turn<'_> {
     #[inline]
     pub fn overdue_at(&self) -> Option<Time> {
         self.is_overdue.then_some(self.now.time)
+    }
+
+    /// How long ago the current command may have been sent.
+    pub fn command_age(&mut self) -> Duration {
+        let since_arrival = (self.now.time + self.config.op_timeout) - self.due;
+        let since_gap = self.is_backlog.then(|| self.gaps.age(self.now.time));
+        // A pause since the latest poll is not yet known as a gap.
+        since_arrival.max(since_gap.max(self.core.absence(self.now)).unwrap_or_default())
     }
 
     #[inline]
