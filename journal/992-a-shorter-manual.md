@@ -1,6 +1,43 @@
 # 992. A shorter manual
 
-The manual had 42,100 words, and said many things in several places. This entry keeps what left it.
+**Problem.** The README and `docs/` had 42,200 words by `wc -w`, and the changelog 6,000. They read like a compressed specification, and said many things in several places. The aim was under 28,000, in readable prose, with no fact lost that still holds.
+
+**Result.** About 33,200 words, so **the aim is missed.** Some 2,800 of those are the markup of tables and lists. The changelog has 1,900.
+
+| Page | Before | After | How |
+| --- | --- | --- | --- |
+| README | 1,741 | 1,000 | One line for each known issue. Its work-round is at the end of its entry |
+| Commands | 6,153 | 2,800 | The generator lists each family's syntax by kind, and then only what differs from Redis. `COMMAND DOCS` still gives each one-line summary |
+| Design | 4,581 | 2,700 | Two diagrams became numbered steps. Rules that a module's opening comment has were left to it, and the glossary went to the tour |
+| Promises | 2,602 | 1,300 | A row only names a rule that another page states. All 89 numbers remain |
+| Contract, clients, operations, recovery, monitoring | 18,586 | 17,000 | Each rule stands once. Terms and reasons were added, which cost words |
+
+**What stops it.** Those last five pages are half of the manual, and little in them is now said twice. They are the product's edge cases: five kinds of port, a dozen stock libraries that resend in different ways, and 36 kinds of problem with their cures.
+Each is something that a user can meet, so 28,000 needs a product with fewer cases, or a manual that hides some.
+
+| Option | Why not |
+| --- | --- |
+| Write tables without spaces around their bars | It takes over 2,000 from the count, and nothing from the reading |
+| Move pages or tables out of `docs/` | The same |
+| Shorten the sentences further | That is what made the manual hard to read |
+| Drop the commands' syntax, about 900 words | It is the only list of which options exist |
+
+**Left to the code or the journal.**
+
+| Detail | Where |
+| --- | --- |
+| Dependencies name only shards | `dpr/src/deps.rs` |
+| Parts, marked replies, and changing a mirror | `dpr/src/mirror`, `worker/src/mirrors`, [E151](bug-E151-machine-lost-after-large-write-takes-other.md) |
+| What followers apply, and where they go | `worker/src/followers`, `placement/followers.rs` |
+| The life of a chain's holds and name | `worker/src/shard/checks.rs`, `names.rs`, [940](940-chain-once.md) |
+| Grants; groups and entries of two hops | `worker/src/grants`, `hop_choice.rs`, `client-core/src/entries.rs`, [871](871-two-hops.md) |
+| Snapshots and blocks for a slow copy | `log/src/writer/snapshots.rs`, `catch_up.rs` |
+| Thresholds for a slow etcd, for moving shards from a full worker, and for watches' memory | `store_timing.rs`, `placement/room.rs`, `worker/src/memory.rs`. The manual links to each |
+| Where a mount's note lies | `node/src/mount_note.rs` |
+
+The changelog's lists of fixes and of earlier releases' features were dropped. The bugs' entries and the manual have those. It keeps every upgrade step that a later release has not overtaken.
+
+**Checks.** A script compared the old and new pages' quoted names and sizes, and looked for each quoted setting, flag, metric, alert and message in the source. Three programs read `docs/commands.md`, and get the same 187 or 209 names from its new lists.
 
 ## Redis's own tests
 
