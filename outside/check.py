@@ -64,7 +64,12 @@ class Checker:
             for key, names in lists.items():
                 self.require(names == history["lists"][key][: len(names)], BACKUP, f"its {key} is not a prefix")
         for name, session in history["sessions"].items():
-            (PlainReplay if session["kind"] in ("fast", "durable") else Replay)(self, name, session)
+            if session["kind"] not in ("fast", "durable"):
+                Replay(self, name, session)
+            elif any(exchange.sent < self.history.get("upgraded_at", -math.inf) for exchange in session["log"][:1]):
+                EarlierPlainReplay(self, name, session)
+            else:
+                PlainReplay(self, name, session)
         self.require(not self.unexplained, PREFIX, f"nobody wrote {list(self.unexplained)[:3]}")
         for key, steps in self.by_key.items():
             self.check_real_time(key, steps)
@@ -395,3 +400,33 @@ class PlainReplay(Replay):
             self.expect(code(exchange.reply) == "ERR", PLAIN, "the fast port did not refuse a wait")
         else:
             self.expect(exchange.reply in (1, [1, 0], [1, 1]) or code(exchange.reply) == "TRYAGAIN", PLAIN, "a wrong reply")
+
+
+class EarlierPlainReplay(PlainReplay):
+    """A connection to 0.3.0, before an upgrade. A wait on its fast port spoke for the connection's answered writes."""
+
+    def __init__(self, checker, name, session):
+        # Answered writes that no wait has yet spoken for, and whether any is gone since a wait last said that all was well.
+        self.unconfirmed, self.has_lost = [], False
+        super().__init__(checker, name, session)
+
+    def operate(self, exchange):
+        super().operate(exchange)
+        operation = Operation(exchange)
+        if operation.keys_written and not code(exchange.reply) and exchange.reply != SILENCE:
+            self.unconfirmed.append(operation)
+            self.has_lost |= not self.checker.is_present(operation)
+
+    def wait(self, exchange):
+        (command,), reply, error = exchange.commands, exchange.reply, code(exchange.reply)
+        if error == "ROLLBACK":
+            self.expect(self.has_lost and re.match(r"ROLLBACK worldline=\d+", reply.text), PLAIN, "none of its writes was lost")
+            self.unconfirmed = []
+        elif error:
+            self.expect(error == "TRYAGAIN", PLAIN, "a wrong error")
+        elif reply in (0, [0, 0]):
+            self.expect(1000 * (exchange.replied - exchange.sent) >= 0.99 * command[-1] - 1, PLAIN, "its time was not up")
+        elif self.expect(reply in (1, [1, 0], [1, 1]), PLAIN, "a wrong reply"):
+            for operation in self.unconfirmed:
+                self.expect(self.checker.is_present(operation), COMMITTED, f"{operation.name} was waited for, and is gone")
+            self.unconfirmed, self.has_lost = [], False

@@ -4,6 +4,9 @@ import os
 import random
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from itertools import count
 
 import goods
 from cluster import kill, sh
@@ -12,8 +15,12 @@ from letter import WORKLOAD, info, rule, same
 from record import read_lists, tags_of
 from resp import as_map, code
 
-READS = dict(string=("GET",), hash=("HGETALL",), list=("LRANGE", 0, -1), set=("SMEMBERS",), zset=("ZRANGE", 0, -1, "WITHSCORES"))
+READS = dict(string=("GET",), hash=("HGETALL",), list=("LRANGE", 0, -1), set=("SMEMBERS",), zset=("ZRANGE", 0, -1, "WITHSCORES"),
+             stream=("XRANGE", "-", "+"))
 BATCH = 500
+LIBRARY = "#!lua name=shop\nredis.register_function('length', function(keys) return redis.call('XLEN', keys[1]) end)"
+EXTRAS, DATABASES = range(24), (0, 3, 15)
+TRADERS, PURSES, GOLD = 48, 16, 1_000_000
 
 
 def pipelined(connection, commands):
@@ -40,10 +47,85 @@ def fill(fleet):
         pipelined(fleet.connect(offset=5), [("SET", f"rest:large{n}", text(2_000_000)) for n in range(6)])
 
 
-def contents(fleet, skipped):
-    """Each key's value and deadline, but for the keys with one of the `skipped` tags."""
+def fill_extras(fleet):
+    """Streams with groups, fields with deadlines, the types that are kept as others, and Lua. Returns the script's digest."""
+    c = fleet.connect(offset=5)
+    same(c.call("FUNCTION", "LOAD", LIBRARY), "shop")
+    digest = c.call("SCRIPT", "LOAD", "return redis.call('PFCOUNT', KEYS[1])")
+    for database in DATABASES:
+        same(c.call("SELECT", database), "OK")
+        for n in EXTRAS:
+            stream, entries = f"stream:{n}", range(1, 10 + n * n)
+            pipelined(c, [("XADD", stream, f"{entry}-1", "n", entry) for entry in entries] + [
+                ("XGROUP", "CREATE", stream, "group", 0), ("XREADGROUP", "GROUP", "group", "ann", "COUNT", 6, "STREAMS", stream, ">"),
+                ("XACK", stream, "group", "2-1"), ("XCLAIM", stream, "group", "bob", 0, "3-1"), ("XDEL", stream, "8-1"),
+                ("HSET", f"buffs:{n}", "a", 1, "b", 2), ("HEXPIRE", f"buffs:{n}", 9000 + n, "FIELDS", 1, "a"),
+                ("PFADD", f"seen:{n}", *entries), ("SETBIT", f"bits:{n}", 1000 * n + database, 1), ("GEOADD", f"map:{n}", n, database, "inn")])
+    return digest
+
+
+def extras(fleet, digest):
+    """What `fill_extras` left that a key's value does not show."""
+    c, found = fleet.connect(offset=5), {}
+    for database in DATABASES:
+        same(c.call("SELECT", database), "OK")
+        for n in EXTRAS:
+            pending, *rest = pipelined(c, [
+                ("XPENDING", f"stream:{n}", "group", "-", "+", 100), ("XINFO", "GROUPS", f"stream:{n}"), ("XINFO", "STREAM", f"stream:{n}"),
+                ("HPEXPIRETIME", f"buffs:{n}", "FIELDS", 2, "a", "b"), ("FCALL", "length", 1, f"stream:{n}"), ("EVALSHA", digest, 1, f"seen:{n}")])
+            found["extras", database, n] = [(entry, consumer, deliveries) for entry, consumer, _, deliveries in pending], rest
+    return found
+
+
+def trade(fleet, trader):
+    """Sends chains as 0.3.0 took them, until one is not confirmed. Returns how many were. Later releases refuse `APPEND` in a new chain."""
+    dice, c = random.Random(trader), fleet.connect(trader % fleet.nodes, offset=5)
+    for confirmed in count():
+        payer, payee = (f"trade:purse{n}" for n in dice.sample(range(PURSES), 2))
+        steps = [("DEBIT", payer, 3), ("RPUSH", f"trade:list{trader}", confirmed), ("INCRBY", payee, 3), ("APPEND", f"trade:text{trader}", "x")]
+        replies = None
+        with suppress(OSError):
+            c.send(("MULTI", "CHAIN"), *steps, ("EXEC",))
+            replies = [c.read() for _ in range(len(steps) + 2)][-1]
+        if not isinstance(replies, list):
+            return confirmed
+
+
+@contextmanager
+def trading(fleet):
+    """Keeps chains open until the body has ended the cluster. The list that it gives then has each trader's count."""
+    pipelined(fleet.connect(offset=5), [("SET", f"trade:purse{n}", GOLD) for n in range(PURSES)])
+    confirmed = []
+    with ThreadPoolExecutor(TRADERS) as threads:
+        counts = threads.map(lambda trader: trade(fleet, trader), range(TRADERS))
+        try:
+            time.sleep(2)
+            yield confirmed
+        finally:
+            fleet.kill()
+    confirmed += counts
+
+
+def whole_trades(fleet):
+    """How many chains of each trader stand. Each must be whole."""
+    c = fleet.connect(offset=5)
+    lists = pipelined(c, [("LRANGE", f"trade:list{trader}", 0, -1) for trader in range(TRADERS)])
+    counts = pipelined(c, [("STRLEN", f"trade:text{trader}") for trader in range(TRADERS)])
+    same(lists, [[str(n) for n in range(length)] for length in counts])
+    same(sum(map(int, pipelined(c, [("GET", f"trade:purse{n}") for n in range(PURSES)]))), PURSES * GOLD)
+    return counts
+
+
+def contents(fleet, skipped, digest):
+    """Everything in each database, but for the keys that have one of the `skipped` texts."""
+    return extras(fleet, digest) | {(database, key): value for database in DATABASES for key, value in keys_of(fleet, database, skipped).items()}
+
+
+def keys_of(fleet, database, skipped):
+    """Each key's value and deadline."""
     c = fleet.connect(offset=5, timeout=60)
-    keys = [key for key in c.call("KEYS", "*") if not any(tag in key for tag in skipped)]
+    same(c.call("SELECT", database), "OK")
+    keys = [key for key in c.call("KEYS", "*") if not any(text in key for text in skipped)]
     kinds = pipelined(c, [("TYPE", key) for key in keys])
     values = pipelined(c, [(READS[kind][0], key, *READS[kind][1:]) for key, kind in zip(keys, kinds)])
     # Releases print the same score differently.
@@ -52,8 +134,8 @@ def contents(fleet, skipped):
     return dict(zip(keys, zip(values, pipelined(c, [("PEXPIRETIME", key) for key in keys]))))
 
 
-def expect_contents(fleet, skipped, wanted):
-    found = contents(fleet, skipped)
+def expect_contents(fleet, skipped, digest, wanted):
+    found = contents(fleet, skipped, digest)
     assert not (changed := [key for key in found | wanted if found.get(key) != wanted.get(key)]), f"{len(changed)} keys changed: {changed[:5]}"
 
 
@@ -74,6 +156,7 @@ def upgrade(cluster, end, nodes, **settings):
     with Fleet(old, f"{cluster.dir}-fleet", nodes, workers=2, shards=12, tuning=dict(on_crash="rollback"), **settings) as fleet:
         fleet.start().wait_healthy()
         fill(fleet)
+        digest = fill_extras(fleet)
         loser, told = lose_a_write(fleet)
         fleet.tuning = {}
         fleet.configure()
@@ -87,15 +170,23 @@ def upgrade(cluster, end, nodes, **settings):
             before = c.call("SESSION", "NEW")
             idle[key] = before, c.call("SESSION", "DO", before, "INCRBY", key, 7)[0]
             same(c.call("SESSION", "WAIT", 5000, idle[key][1]), 1)
-        at_rest = contents(fleet, tags)
+        skipped = [*tags, "trade:"]
+        at_rest = contents(fleet, skipped, digest)
 
         with recorded(fleet, nodes, with_goods=True) as history:
             began = time.monotonic()
-            fleet.run("backup", backup)
-            end(fleet)
-            fleet.binary = cluster.binary
+            with trading(fleet) as confirmed:
+                fleet.run("backup", backup)
+                end(fleet)
+            for member in fleet.members(fleet.hosts):
+                fleet.etcd.stop(member)
+            fleet.binary, history["upgraded_at"] = cluster.binary, time.monotonic()
             fleet.start().wait_healthy()
-            expect_contents(fleet, tags, at_rest)
+            expect_contents(fleet, skipped, digest, at_rest)
+            trades = whole_trades(fleet)
+            unconfirmed = [stand - told for stand, told in zip(trades, confirmed)]
+            assert set(unconfirmed) <= {0, 1}, f"chains were lost or repeated: {unconfirmed}"
+            assert any(unconfirmed) or end is Fleet.stop, "the run proves little, with no chain open at its end"
             # The upgraded files must be good for more than one start, and for the loss of a disk.
             fleet.power_off()
             if settings["copies"] == 2:
@@ -104,16 +195,18 @@ def upgrade(cluster, end, nodes, **settings):
             with Fleet(cluster.binary, f"{cluster.dir}-restored", 1, shards=5, port=9500) as fresh:
                 fresh.start().wait_healthy()
                 fresh.run("restore", backup)
-                expect_contents(fresh, tags, at_rest)
+                expect_contents(fresh, skipped, digest, at_rest)
+                assert any(whole_trades(fresh)), "the backup has no chain"
                 history.update(backups=[(began, read_lists(fresh, tags=tags))], goods=[goods.read_goods(fresh, tags)])
 
-        expect_contents(fleet, tags, at_rest)
+        expect_contents(fleet, skipped, digest, at_rest)
+        same(whole_trades(fleet), trades)
         c = fleet.connect(nodes - 1)
         same(c.call("SESSION", "INFO", loser), told)
         for key, (before, after) in idle.items():
             same([c.call("SESSION", "RETRY", before, "INCRBY", key, 7)[1], info(c, after)["committed"]], [7, 1])
             same([c.call("SESSION", "RETRY", after, "INCR", key)[1], c.call("GET", key)], [8, "8"])
-        print(f"{len(at_rest)} keys at rest were kept")
+        print(f"{len(at_rest)} keys at rest were kept, and {sum(trades)} chains, of which {sum(unconfirmed)} were never confirmed")
 
 
 def register(end, **settings):
