@@ -18,4 +18,4 @@ The contract excepts "a hang-up that the network delays", which may be read to c
 - **Fix:** patience lasts only one timeout past the last sign that the client is there ([620](620-signs-of-a-patient-client.md)).
 - **Cost:** a live client that is out of reach for a timeout, or has sent more than the gateway can read ahead, gets errors in an outage, as other clients do.
 
-**Tests.** `A136_a_dead_producers_write_runs_after_the_outage.py` in `tests/bugs/cases`. `crates/gateway/tests/gateway/patience.rs` covers a shard's outage and a paused gateway.
+**Tests.** `A136_a_dead_producers_write_runs_after_the_outage.py` in `tests/bugs/cases`. `crates/gateway/tests/gateway/untimed.rs` covers a shard's outage and a paused gateway.

@@ -12,4 +12,4 @@ Trigger: a gateway is paused. A consumer sends it BLPOP, gives up, and closes it
 
 **Fix.** The driver tells the gateway of a hang-up as soon as its poll shows it, before the input that precedes it. After a [gap](352-gaps.md), the connection is also read to its end first.
 
-**Test.** `A96_a_client_that_left_a_paused_gateway_takes_a_job.py` in `tests/bugs/cases`. Also `a_pop_whose_client_is_known_to_have_left_never_looks`.
+**Test.** `A96_a_client_that_left_a_paused_gateway_takes_a_job.py` in `tests/bugs/cases`. Also `a_pop_whose_client_is_known_to_have_left_never_fetches`.

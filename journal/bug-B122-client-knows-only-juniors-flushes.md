@@ -28,5 +28,5 @@ So a junior must learn what its client knows, or make it list the slots. These w
 - A redis-py client whose neighbour, with the same host, user and name, listed the slots in the 5 s before its first such call.
 - Subscriptions to expiries, and any client whose calls straddle the senior's death.
 
-**Tests.** `crates/cli/tests/gateway/cluster.rs` flushes at a junior, and `a_junior_that_predates_the_senior_has_redis_py_list_the_slots` has the refusal. Of the two cases in `tests/bugs/cases`,
+**Tests.** `crates/cli/tests/gateway/cluster.rs` flushes at a junior, and `a_master_that_predates_the_oldest_has_redis_py_list_the_slots` has the refusal. Of the two cases in `tests/bugs/cases`,
 `B122_a_client_that_knows_only_juniors_counts_no_keys.py` shows the limit with `--limit`, and on Valkey with `--valkey`.

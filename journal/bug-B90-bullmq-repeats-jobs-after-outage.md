@@ -18,4 +18,4 @@ It needs node with bullmq.
 
 **Cost.** Those connections are not answered within `op_timeout_ms` (P34). All others still are.
 
-**Tests.** `B90_bullmq_repeats_jobs_after_an_outage.py` and `B90_busy_queues_and_broadcasts_outlast_stalled_commits.py` in `tests/bugs/cases`, and `crates/gateway/tests/gateway/patience.rs`.
+**Tests.** `B90_bullmq_repeats_jobs_after_an_outage.py` and `B90_busy_queues_and_broadcasts_outlast_stalled_commits.py` in `tests/bugs/cases`, and `crates/gateway/tests/gateway/untimed.rs`.

@@ -12,6 +12,6 @@ Trigger: the gateway cannot use the queue's shard for longer than op_timeout_ms.
 
 **Fix.** A look that cannot reach its shard is followed by another, and one in doubt is pursued until its receipt settles it ([390](390-a-blocking-command-has-no-deadline.md)).
 
-**Test.** `D122_idle_consumer_dies_in_an_outage.py` in `tests/bugs/cases`. Also `a_waiting_command_outlasts_an_outage_even_past_its_own_time` and `a_look_that_gets_no_answer_is_pursued_until_it_has_one` in the gateway's `blocking.rs`. The second replaces a test that demanded `INDOUBT`.
+**Test.** `D122_idle_consumer_dies_in_an_outage.py` in `tests/bugs/cases`. Also `a_waiting_command_outlasts_an_outage_even_past_its_own_time` and `a_fetch_that_gets_no_answer_is_pursued_until_it_has_one` in the gateway's `blocking.rs`. The second replaces a test that demanded `INDOUBT`.
 
 **Cost.** A consumer at a gateway that is cut off hears nothing until the cut heals. On a cluster port it gets `CLUSTERDOWN`, as from Valkey, and goes elsewhere.

@@ -6,7 +6,7 @@
 - **Trigger:** three nodes with two copies. rq 3.1.0's workers, at their defaults, are working off a queue when their gateway's machine is cut off from the others for 8 s.
 - **How it shows:** up to two workers exit for good, and two or three accepted jobs never run. rq marks them failed, as "Work-horse terminated unexpectedly", or minutes later as "Job was stuck in intermediate queue". They are not deleted, but somebody must queue them again. In a longer run with several cuts both workers exited, and the queue stopped.
 - **Repeated:** 3 of 3 with eight workers, and 3 of 4 with four, so the case is in `by_chance`. With a cut of 1.5 s, 0 of 3.
-- **Cause:** redis-py's connections are never patient (`crates/gateway/src/patience.rs`), so a command gets `INDOUBT` after `op_timeout_ms`. rq takes that for final, though the command may have taken a job.
+- **Cause:** redis-py's connections are never patient (`crates/gateway/src/client/timeout_policy.rs`), so a command gets `INDOUBT` after `op_timeout_ms`. rq takes that for final, though the command may have taken a job.
 
 **The attempt.** The proposal was to know a worker's connections by their `rq:` keys, and make them patient, since a worker raises its pool's `socket_timeout`. It was not built, because such a connection can still time out and send a write again:
 

@@ -18,7 +18,7 @@ So is any patient connection, since older releases of ioredis give no name. That
 | Close them at the fifth second | A pipeline that pauses until then runs twice, which is B87 |
 | Run their commands until the ninth | A write may need its whole timeout. If the gateway exits first, it is unanswered and runs twice |
 
-**Tests.** `D199_a_clean_stop_refuses_the_writes_of_redis_py_at_once.py` shows what is left. The fixed part has `a_patient_client_is_let_go_and_not_refused_even_if_the_gateway_stalls` in the gateway's tests, and
+**Tests.** `D199_a_clean_stop_refuses_the_writes_of_redis_py_at_once.py` shows what is left. The fixed part has `an_untimed_client_is_let_go_and_not_refused_even_if_the_gateway_stalls` in the gateway's tests, and
 `D199_a_clean_stop_refuses_writes_at_once_and_ends_socket_io.py` in `tests/bugs/cases`.
 
 The libraries that are spared are ioredis, iovalkey, node-redis and Lettuce, unless a watch or transaction is open.

@@ -14,4 +14,4 @@ It needs redis-cli.
 
 **Fix.** A seed lists itself in `CLUSTER NODES`, as a replica of the [senior](351-the-senior-master.md), whose answers it shares. As a master it would be added to the others. `--cluster call` asks replicas too, as with Redis, unless it is given `--cluster-only-masters`.
 
-**Test.** `E129_cluster_tools_are_misled_by_the_seed_port.py` in `tests/bugs/cases`. Also `a_seed_lists_itself_as_the_seniors_replica`.
+**Test.** `E129_cluster_tools_are_misled_by_the_seed_port.py` in `tests/bugs/cases`. Also `a_seed_lists_itself_as_the_oldest_masters_replica`.

@@ -87,7 +87,7 @@ impl<T> Core<T> {
             let has_no_token = matches!(&pending.goal, Goal::Run(run) if run.kind.is_ours());
             if has_no_token && is_unwanted(pending.tag()) {
                 pending.deadline = Some(now.time);
-                self.withdraw_look(key);
+                self.withdraw_fetch(key);
             }
             self.deadlines
                 .insert(self.table[key].deadline.expect("it was among the deadlines"), key);

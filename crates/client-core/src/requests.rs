@@ -545,7 +545,7 @@ impl<T> Core<T> {
 
     /// Fails an entry whose deadline has passed. Returns the lane that may now have room.
     pub(super) fn expire(&mut self, now: Time, key: Key) -> Option<ShardId> {
-        if self.extends_look(now, key) {
+        if self.extends_fetch(now, key) {
             return None;
         }
         let Pending { goal, place, deadline, .. } = &mut self.table[key];

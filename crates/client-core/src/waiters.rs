@@ -1,7 +1,7 @@
 //! The client's part in commands that wait for data.
 //!
-//! Each look for data is a request of its own, which may fail with [`Failure::Blocked`]. Between those,
-//! the client only says when to look again: the worker has said so, or may have forgotten the waiter.
+//! Each fetch is a request of its own, which may fail with [`Failure::Blocked`]. Between those,
+//! the client only says when to fetch again: the worker has said so, or may have forgotten the waiter.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,7 +13,7 @@ use tidemark_proto::{BlockingHead, Intent, Link, TrustedToWorker, WaiterId};
 use super::table::{Goal, Key, Kind, Pending, Place};
 use super::{Core, Failure};
 
-/// How much longer a look that is in doubt is given, each time that its deadline passes.
+/// How much longer a fetch that is in doubt is given, each time that its deadline passes.
 const EXTENSION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -84,16 +84,16 @@ impl<T> Core<T> {
         }
     }
 
-    /// [Withdraws](Self::withdraw) this request, if it is a look.
-    pub(super) fn withdraw_look(&mut self, key: Key) {
+    /// [Withdraws](Self::withdraw) this request, if it is a fetch.
+    pub(super) fn withdraw_fetch(&mut self, key: Key) {
         let head = BlockingHead::split(self.table.with_commands(key).1);
         self.waiters.withdrawn.extend(head.map(|(head, _)| head.waiter));
     }
 
-    /// Keeps a look from timing out while it may have taken something. Without a token, only its slot
+    /// Keeps a fetch from timing out while it may have taken something. Without a token, only its slot
     /// leads to its receipt. Returns whether it did.
     #[cold]
-    pub(super) fn extends_look(&mut self, now: Time, key: Key) -> bool {
+    pub(super) fn extends_fetch(&mut self, now: Time, key: Key) -> bool {
         let (Pending { goal, place, deadline, .. }, commands) = self.table.with_commands(key);
         let (Goal::Run(run), Some((_, command))) = (goal, BlockingHead::split(commands)) else {
             return false;

@@ -19,7 +19,7 @@ use tidemark_dpr::{Session, Time};
 pub use self::contact::Contact;
 use self::deadlines::Deadlines;
 use self::intake::{Intake, ShedCommands, USUAL_READ_AHEAD_BYTES};
-use self::leaving::Sightings;
+use self::leaving::Liveness;
 use crate::buffer::Buffer;
 use crate::client::Input;
 use crate::command::Port;
@@ -53,7 +53,7 @@ pub struct Connection {
     /// The input holds no whole command.
     is_starved: bool,
     has_input_ended: bool,
-    sightings: Sightings,
+    liveness: Liveness,
     /// Set once the peer is gone, or has been dropped: how many requests have yet to come back.
     abandoned_requests: Option<usize>,
     /// When the next command gives up waiting for the gateway's first view, or looks for room.
@@ -83,7 +83,7 @@ impl Connection {
             crowded_since: None,
             is_starved: true,
             has_input_ended: false,
-            sightings: Sightings::since(now),
+            liveness: Liveness::since(now),
             abandoned_requests: None,
             parked_until: None,
             corked_until: None,
@@ -102,7 +102,7 @@ impl Connection {
                 self.input.bytes().is_empty(),
                 self.is_owed(),
             );
-            self.sightings.note_input(bytes.len());
+            self.liveness.note_input(bytes.len());
             self.input.tail().extend_from_slice(bytes);
             (self.is_starved, self.quiet_since) = (false, None);
             (self.is_one_pipeline, self.input_at) = (self.conversation.is_idle(), None);
@@ -146,7 +146,7 @@ impl Connection {
         self.resume_silence(turn);
         match &mut self.abandoned_requests {
             // What was popped must be put back even then.
-            Some(requests) if !matches!(purpose, Purpose::Look(_) | Purpose::LookCommit) => {
+            Some(requests) if !matches!(purpose, Purpose::Fetch(_) | Purpose::FetchCommit) => {
                 *requests -= 1
             }
             _ => self.conversation.complete(turn, purpose, session, result),
@@ -159,11 +159,11 @@ impl Connection {
 
     /// Runs commands until one has to wait. Returns whether it stopped only to be fair.
     pub fn run(&mut self, turn: &mut Turn) -> bool {
-        if self.conversation.has_outstayed(turn) {
+        if self.conversation.is_login_overdue(turn) {
             self.abandon();
         }
         let now = turn.now.time;
-        self.review_patience(turn);
+        self.review_timeout_policy(turn);
         self.begin_turn(turn);
         self.conversation.begin_turn(turn);
         if self.conversation.is_stopping()
@@ -223,8 +223,8 @@ impl Connection {
     #[inline]
     fn resume_silence(&mut self, turn: &Turn) {
         let had_replies = self.has_read_backlog || !self.output().is_empty();
-        let is_forsaken = self.is_forsaken(turn.gaps, turn.now.time);
-        self.conversation.client.resume(turn, had_replies, is_forsaken);
+        let has_left_after_gap = self.has_left_after_gap(turn.gaps, turn.now.time);
+        self.conversation.client.resume(turn, had_replies, has_left_after_gap);
     }
 
     #[inline]
@@ -291,7 +291,7 @@ impl Connection {
         } else if !self.has_always_been_stranger() {
             self.review_intake(turn);
         }
-        self.renew_patience(turn);
+        self.resume_untimed(turn);
         self.cork(turn.now.time);
         self.pause_silence(turn);
     }
@@ -361,8 +361,8 @@ impl Connection {
     fn take_input(&mut self, bytes: usize) {
         self.input.take(bytes);
         self.deadlines.take(bytes);
-        self.sightings.awaited_since = None;
-        self.sightings.backlog.bytes = self.sightings.backlog.bytes.saturating_sub(bytes);
+        self.liveness.awaited_since = None;
+        self.liveness.backlog.bytes = self.liveness.backlog.bytes.saturating_sub(bytes);
     }
 
     #[inline]
@@ -379,7 +379,7 @@ impl Connection {
     pub fn wants_input(&self) -> bool {
         let unread = self.input.bytes().len();
         let has_room =
-            self.is_starved || self.intake.wants_more(unread) || self.sightings.wants_more(unread);
+            self.is_starved || self.intake.wants_more(unread) || self.liveness.wants_more(unread);
         !self.has_input_ended
             && self.abandoned_requests.is_none()
             && ((has_room && !self.shed.is_full()) || self.conversation.is_over())
@@ -388,7 +388,7 @@ impl Connection {
     /// Whether it is read to let its client finish a write, or to find a hang-up.
     #[inline]
     pub fn reads_far(&self) -> bool {
-        self.intake.wants_more(USUAL_READ_AHEAD_BYTES) || self.sightings.wants_more(0)
+        self.intake.wants_more(USUAL_READ_AHEAD_BYTES) || self.liveness.wants_more(0)
     }
 
     #[inline]
@@ -417,7 +417,7 @@ impl Connection {
     }
 
     /// For how long replies have been unsent, while the client has neither read nor written.
-    pub fn neglected_for(&mut self, now: Time) -> Duration {
+    pub fn unread_for(&mut self, now: Time) -> Duration {
         if self.unsent().is_empty() {
             return Duration::ZERO;
         }

@@ -247,7 +247,7 @@ impl Conversation {
             && !self.must_await_commit(turn)
     }
 
-    /// How many completions the client still owes it, apart from those of looks.
+    /// How many completions the client still owes it, apart from those of fetches.
     #[inline]
     pub fn requests(&self) -> usize {
         self.calls.running() + self.queue.plain_requests()

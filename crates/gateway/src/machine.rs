@@ -34,9 +34,9 @@ use crate::thread::{
 
 /// A client that has neither read nor written for this long loses its connection, if its unread
 /// replies keep another's command waiting and it can ask for them again.
-const MAX_NEGLECT: Duration = Duration::from_secs(60);
+const MAX_UNREAD_TIME: Duration = Duration::from_secs(60);
 /// How often such a client is looked for.
-const NEGLECT_REVIEW_EVERY: Duration = Duration::from_millis(100);
+const UNREAD_REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// A reply of up to this size is counted in its connection's next turn, and not at once.
 const SMALL_REPLY_BYTES: usize = 512;
 /// A hosted gateway starts about this many commands at once, however many connections have some. Its
@@ -72,7 +72,7 @@ pub struct Gateway {
     holdings: Holdings,
     /// Since when those have been [full of replies](Holdings::is_full_of_replies).
     full_since: Option<Time>,
-    neglect_review_at: Time,
+    unread_review_at: Time,
     accepted: u64,
     /// The world-line of the last view seen.
     worldline: Option<WorldLine>,
@@ -115,7 +115,7 @@ impl Gateway {
             fair_queue: FairQueue::default(),
             holdings: Holdings::default(),
             full_since: None,
-            neglect_review_at: Time(0),
+            unread_review_at: Time(0),
             accepted: 0,
             worldline: None,
             user_changes: 0,
@@ -342,7 +342,7 @@ impl Gateway {
         self.fair_queue.remove(id, &mut slot.connection.flow);
         self.holdings = self.holdings - slot.holdings;
         self.topics.remove_all(id);
-        self.contacts.patient.remove(&id);
+        self.contacts.untimed.remove(&id);
         slot.connection.conversation.unlist(core, &self.shared);
         if let Some(at) = slot.alarm {
             self.alarms.remove(&(at, id));
@@ -376,7 +376,7 @@ impl Gateway {
         self.user_changes = self.shared.users.changes();
         for id in (0..self.slots.len()).map(ConnectionId) {
             if self.slots[id.0].is_some() {
-                let (slot, mut turn) = self.lend(now, core, id);
+                let (slot, mut turn) = self.slot_and_turn(now, core, id);
                 if slot.connection.conversation.review_login(&mut turn) {
                     self.wake(id);
                 }
@@ -395,7 +395,7 @@ impl Gateway {
             let Tag { connection: id, purpose } = completion.tag;
             let is_large =
                 completion.result.as_ref().is_ok_and(|it| it.replies.len() > SMALL_REPLY_BYTES);
-            let (slot, mut turn) = self.lend(now, core, id);
+            let (slot, mut turn) = self.slot_and_turn(now, core, id);
             slot.connection.complete(&mut turn, purpose, completion.session, completion.result);
             self.wake(id);
             if is_large {
@@ -405,7 +405,7 @@ impl Gateway {
     }
 
     #[inline]
-    fn lend<'a>(
+    fn slot_and_turn<'a>(
         &'a mut self,
         now: Now,
         core: &'a mut Core<Tag>,
@@ -448,7 +448,7 @@ impl Gateway {
 
     /// Returns the work that it did.
     fn give_turn(&mut self, now: Now, core: &mut Core<Tag>, id: ConnectionId) -> usize {
-        let (slot, mut turn) = self.lend(now, core, id);
+        let (slot, mut turn) = self.slot_and_turn(now, core, id);
         let has_more = slot.connection.run(&mut turn);
         let Turn { lacks_room, work, .. } = turn;
         let slot = self.slots[id.0].as_mut().expect("it has just run");
@@ -460,8 +460,8 @@ impl Gateway {
         if !std::mem::replace(&mut slot.is_changed, true) {
             self.changed.push_back(id);
         }
-        if slot.connection.conversation.client.is_patient() {
-            self.contacts.patient.insert(id);
+        if slot.connection.conversation.client.is_untimed() {
+            self.contacts.untimed.insert(id);
         }
         let alarm = slot.connection.alarm();
         if alarm != slot.alarm {
@@ -473,9 +473,9 @@ impl Gateway {
         self.recount(id);
         self.full_since =
             self.holdings.is_full_of_replies().then(|| self.full_since.unwrap_or(now.time));
-        if lacks_room && self.neglect_review_at <= now.time {
-            self.neglect_review_at = now.time + NEGLECT_REVIEW_EVERY;
-            self.drop_neglectful(now.time);
+        if lacks_room && self.unread_review_at <= now.time {
+            self.unread_review_at = now.time + UNREAD_REVIEW_EVERY;
+            self.drop_stalled_reader(now.time);
         }
         work
     }
@@ -491,7 +491,7 @@ impl Gateway {
     fn recount(&mut self, id: ConnectionId) {
         self.count(id);
         if self.holdings.has_too_much_input() {
-            self.relieve();
+            self.shed_excess_input();
         }
     }
 
@@ -509,9 +509,9 @@ impl Gateway {
     }
 
     #[cold]
-    fn relieve(&mut self) {
+    fn shed_excess_input(&mut self) {
         while self.holdings.has_too_much_input() {
-            let id = self.greediest(|slot| slot.holdings.input).expect("someone holds it");
+            let id = self.largest_holder(|slot| slot.holdings.input).expect("someone holds it");
             self.slot(id).connection.shed_all();
             self.wake(id);
             self.count(id);
@@ -519,14 +519,14 @@ impl Gateway {
     }
 
     #[cold]
-    fn drop_neglectful(&mut self, now: Time) {
-        let neglected = |slot: &mut Slot| {
-            let is_neglectful = slot.connection.neglected_for(now) >= MAX_NEGLECT;
+    fn drop_stalled_reader(&mut self, now: Time) {
+        let stalled_bytes = |slot: &mut Slot| {
+            let is_stalled = slot.connection.unread_for(now) >= MAX_UNREAD_TIME;
             let may_go =
-                is_neglectful && !slot.connection.conversation.client.has_written_without_token();
+                is_stalled && !slot.connection.conversation.client.has_written_without_token();
             if may_go { slot.holdings.replies } else { 0 }
         };
-        if let Some(id) = self.greediest(neglected) {
+        if let Some(id) = self.largest_holder(stalled_bytes) {
             let (peer, reply_bytes) =
                 (self.connection(id).conversation.peer(), self.slot(id).holdings.replies);
             tracing::warn!(%peer, reply_bytes, "others need room; dropped a client that reads no replies");
@@ -536,7 +536,7 @@ impl Gateway {
     }
 
     /// The connection with the most `bytes`, if any has some.
-    fn greediest(&mut self, bytes: impl Fn(&mut Slot) -> usize) -> Option<ConnectionId> {
+    fn largest_holder(&mut self, bytes: impl Fn(&mut Slot) -> usize) -> Option<ConnectionId> {
         let held = self.slots.iter_mut().zip(0..);
         let held = held.filter_map(|(slot, index)| Some((bytes(slot.as_mut()?), index)));
         held.max().filter(|&(bytes, _)| bytes > 0).map(|(_, index)| ConnectionId(index))

@@ -1,6 +1,6 @@
-//! The workers that own shards, which cluster clients know as masters, in order of seniority.
+//! The workers that own shards, which cluster clients know as masters, oldest first.
 //!
-//! A client may have listed them at any time. The *senior* has been listed for longest without a
+//! A client may have listed them at any time. The *oldest master* has been listed for longest without a
 //! break, so no other is known to more clients.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,10 +39,10 @@ impl Masters {
         !self.first_listed.is_empty()
     }
 
-    /// Whether an earlier list may have had this worker, and not the senior.
-    pub fn predates_senior(&self, worker: WorkerId) -> bool {
+    /// Whether an earlier list may have had this worker, and not the oldest master.
+    pub fn predates_oldest(&self, worker: WorkerId) -> bool {
         let both = self.first_listed.get(&worker).zip(self.listed.first());
-        both.is_some_and(|(first, (_, senior_since))| first < senior_since)
+        both.is_some_and(|(first, (_, oldest_since))| first < oldest_since)
     }
 }
 
@@ -55,7 +55,7 @@ impl View {
     }
 
     /// A new cluster has recorded none yet, and nor has an earlier release.
-    pub fn senior_master(&self) -> WorkerId {
+    pub fn oldest_master(&self) -> WorkerId {
         self.masters.listed.first().map(|it| it.0).unwrap_or_else(|| {
             let owners = ShardId::all(self.layout.shards.len()).map(|it| self.layout.owner(it));
             owners.min().expect("a cluster has a shard")
@@ -75,21 +75,21 @@ mod tests {
     }
 
     #[test]
-    fn every_master_of_a_list_that_lacks_the_senior_knows_that_it_may() {
+    fn every_master_of_a_list_that_lacks_the_oldest_knows_that_it_may() {
         for history in 0..1 << 15 {
             let lists = (0..5).map(|step| workers(history >> (3 * step)));
             let lists: Vec<_> = lists.filter(|it| !it.is_empty()).collect();
             let masters = lists.iter().fold(Masters::default(), |all, it| all.with(it.clone()));
             for list in lists.iter().filter(|it| !it.contains(&masters.listed[0].0)) {
-                assert!(list.iter().all(|&it| masters.predates_senior(it)), "{lists:?}");
+                assert!(list.iter().all(|&it| masters.predates_oldest(it)), "{lists:?}");
             }
         }
     }
 
     #[test]
-    fn no_list_lacks_a_senior_that_has_been_there_from_the_start() {
+    fn no_list_lacks_an_oldest_master_that_has_been_there_from_the_start() {
         let lists = [0b111, 0b110, 0b111, 0b101, 0b111].map(workers);
         let masters = lists.into_iter().fold(Masters::default(), |all, it| all.with(it));
-        assert!(!workers(0b111).into_iter().any(|it| masters.predates_senior(it)));
+        assert!(!workers(0b111).into_iter().any(|it| masters.predates_oldest(it)));
     }
 }

@@ -52,7 +52,7 @@ fn a_client_that_has_not_heard_of_a_master_still_reaches_counts_and_flushes_its_
 }
 
 #[test]
-fn a_junior_that_predates_the_senior_has_redis_py_list_the_slots() {
+fn a_master_that_predates_the_oldest_has_redis_py_list_the_slots() {
     let cluster = Cluster::up(THREE_NODES);
     let workers = Vec::from_iter(BTreeSet::from_iter(owners(&cluster)));
     for (node, worker) in workers.iter().enumerate() {
@@ -67,14 +67,14 @@ fn a_junior_that_predates_the_senior_has_redis_py_list_the_slots() {
         client.call("CLIENT SETINFO LIB-NAME redis-py");
         client
     };
-    let (senior, junior) = (workers[0], workers[2]);
-    eventually("the handover to end", || Raw::at(junior).call("DBSIZE") == ":0");
-    let mut client = connect(junior);
+    let (oldest, other) = (workers[0], workers[2]);
+    eventually("the handover to end", || Raw::at(other).call("DBSIZE") == ":0");
+    let mut client = connect(other);
     assert!(client.call("DBSIZE").starts_with("-CLUSTERDOWN"));
     assert_eq!(client.call("DBSIZE"), ":0");
     eventually("a client with a new list to be spared", || {
-        connect(senior).call("CLUSTER SLOTS");
-        connect(junior).call("DBSIZE") == ":0"
+        connect(oldest).call("CLUSTER SLOTS");
+        connect(other).call("DBSIZE") == ":0"
     });
 }
 

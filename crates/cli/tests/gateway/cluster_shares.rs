@@ -7,7 +7,7 @@ use super::cluster::{address_of, seed};
 use super::common::{Client, Cluster, eventually};
 use super::raw::Raw;
 
-/// The senior is first.
+/// The oldest master is first.
 fn masters(cluster: &Cluster) -> [Raw; 2] {
     ["b", "a"].map(|key| Raw::at(address_of(cluster, Port::Fast, key)))
 }
@@ -17,18 +17,18 @@ fn the_masters_together_tell_of_an_expiry_once_and_count_a_subscriber_once() {
     let (cluster, channel) = (Cluster::up(TWO_NODES), "__keyevent@0__:expired");
     let mut subscribers = masters(&cluster);
     subscribers.iter_mut().for_each(|it| _ = it.call(&format!("SUBSCRIBE {channel}")));
-    let [mut senior, mut junior] = masters(&cluster);
+    let [mut oldest, mut other] = masters(&cluster);
     let question = format!("PUBSUB NUMSUB {channel}; PUBSUB CHANNELS");
-    assert_eq!(senior.call(&question), format!("[{channel} :2]; [{channel}]"));
-    assert_eq!(junior.call(&question), format!("[{channel} :0]; []"));
+    assert_eq!(oldest.call(&question), format!("[{channel} :2]; [{channel}]"));
+    assert_eq!(other.call(&question), format!("[{channel} :0]; []"));
 
     subscribers[1].call("SSUBSCRIBE a");
-    assert_eq!([&mut senior, &mut junior].map(|it| it.call("PUBSUB SHARDCHANNELS")), ["[a]", "[]"]);
+    assert_eq!([&mut oldest, &mut other].map(|it| it.call("PUBSUB SHARDCHANNELS")), ["[a]", "[]"]);
 
     let key = format!("{{{channel}}}offer");
-    senior.call(&format!("SET {key} 1 PX 1"));
+    oldest.call(&format!("SET {key} 1 PX 1"));
     assert_eq!(subscribers[0].read(), format!("[message {channel} {key}]"));
-    senior.call(&format!("PUBLISH {channel} end"));
+    oldest.call(&format!("PUBLISH {channel} end"));
     subscribers.iter_mut().for_each(|it| assert_eq!(it.read(), format!("[message {channel} end]")));
 }
 
@@ -64,13 +64,13 @@ fn client_list_has_a_gateways_own_connections_and_the_others_named_ones() {
 }
 
 #[test]
-fn a_seed_lists_itself_as_the_seniors_replica() {
+fn a_seed_lists_itself_as_the_oldest_masters_replica() {
     let cluster = Cluster::up(TWO_NODES);
-    let senior = masters(&cluster)[0].call("CLUSTER MYID");
+    let oldest = masters(&cluster)[0].call("CLUSTER MYID");
     assert!(
         seed(&cluster, Port::Fast)
             .call("CLUSTER NODES")
-            .contains(&format!("myself,slave {senior}"))
+            .contains(&format!("myself,slave {oldest}"))
     );
 }
 

@@ -10,7 +10,7 @@ pub struct Library {
     pub resends_unanswered: bool,
     /// Whatever becomes of a pipeline, it does not send the answered commands again.
     pub keeps_replies: bool,
-    /// It waits for a reply without limit, so it may be [patient](crate::client::Patience).
+    /// It waits for a reply without limit, so it may be [untimed](crate::client::TimeoutPolicy).
     pub waits_without_limit: bool,
     /// It may have one timeout for writing a whole pipeline.
     pub times_whole_write: bool,

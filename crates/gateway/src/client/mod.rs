@@ -3,27 +3,27 @@
 //! A client that has not sent `SESSION BEGIN` may replace a broken connection unseen, and send commands
 //! again. So it is not left in [`silence`] until it does, nor told that a fault kept its write from running.
 //! A clean stop leaves it no reason to either ([`stopping`]). A few rules go by the name of its library
-//! ([`libraries`]), and an application that cannot survive an error waits out any outage ([`patience`]).
+//! ([`libraries`]), and an application that cannot survive an error waits out any outage ([`timeout_policy`]).
 
 mod libraries;
-mod patience;
 mod pause;
 mod silence;
 mod stopping;
+mod timeout_policy;
 
 use tidemark_client_core::NO_DEADLINE_YET;
 use tidemark_dpr::Time;
 
 pub use self::libraries::Dismissal;
 use self::libraries::{IOREDIS, Library};
-pub use self::patience::Patience;
-use self::patience::shows_patience;
 pub use self::pause::Input;
 use self::silence::Silence;
 use self::stopping::Pieces;
 pub use self::stopping::{
     ANSWER_TIMEOUT, HELD_BYTES, RUN_TIMEOUT, Repeats, STOP_TIMEOUT, Stopping,
 };
+pub use self::timeout_policy::TimeoutPolicy;
+use self::timeout_policy::needs_untimed;
 use crate::command::{Verb, Words};
 use crate::thread::Turn;
 
@@ -47,7 +47,7 @@ pub struct Client {
     has_written_with_token: bool,
     silence: Silence,
     pieces: Pieces,
-    patience: Patience,
+    timeout_policy: TimeoutPolicy,
 }
 
 impl Client {
@@ -126,33 +126,33 @@ impl Client {
     }
 
     #[inline]
-    pub fn patience(&self) -> Patience {
-        self.patience
+    pub fn timeout_policy(&self) -> TimeoutPolicy {
+        self.timeout_policy
     }
 
     #[inline]
-    pub fn is_patient(&self) -> bool {
-        self.patience == Patience::Patient
+    pub fn is_untimed(&self) -> bool {
+        self.timeout_policy == TimeoutPolicy::Untimed
     }
 
-    pub fn set_patience(&mut self, patience: Patience) {
-        self.patience = patience;
+    pub fn set_timeout_policy(&mut self, timeout_policy: TimeoutPolicy) {
+        self.timeout_policy = timeout_policy;
     }
 
-    /// A library that may give up, and send its writes again, is never patient.
+    /// A library that may give up, and send its writes again, is never untimed.
     pub fn note_application(&mut self, args: &[&[u8]]) {
-        if self.patience == Patience::Unknown
+        if self.timeout_policy == TimeoutPolicy::Unknown
             && self.library.waits_without_limit
-            && shows_patience(args)
+            && needs_untimed(args)
         {
-            self.patience = Patience::Patient;
+            self.timeout_policy = TimeoutPolicy::Untimed;
         }
     }
 
-    /// Takes away the current command's deadline, if the client is patient.
+    /// Takes away the current command's deadline, if the client is untimed.
     #[inline]
-    pub fn apply_patience(&self, turn: &mut Turn) {
-        if self.is_patient() {
+    pub fn apply_timeout_policy(&self, turn: &mut Turn) {
+        if self.is_untimed() {
             (turn.deadline, turn.is_overdue) = (NO_DEADLINE_YET, false);
         }
     }

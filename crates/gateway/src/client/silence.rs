@@ -8,7 +8,7 @@
 //!   are refused.
 //!
 //! go-redis has one timeout for all of a pipeline's replies. So for it, only the last ends the silence.
-//! A [patient](crate::client::Patience) client has no timeout, so no silence is too long for it.
+//! An [untimed](crate::client::TimeoutPolicy) client has no timeout, so no silence is too long for it.
 //!
 //! Nothing marks where a pipeline ends. It is taken to have ended when all that came is answered,
 //! unless so much came, or so much comes next, that those may be two pieces of one.
@@ -43,7 +43,7 @@ pub(super) struct Silence {
     /// The client has stopped sending, perhaps because it has given up.
     has_hung_up: bool,
     /// It did so after a [gap](crate::thread::Gaps), so it may have had later writes confirmed elsewhere.
-    is_forsaken: bool,
+    has_left_after_gap: bool,
     /// How much has come since all was last answered.
     piece_bytes: usize,
     /// How many writes without a token that has started.
@@ -93,16 +93,16 @@ impl Client {
 
     /// Accounts for the time since [`pause`](Self::pause). Call it before any reply is written.
     #[inline]
-    pub fn resume(&mut self, turn: &Turn, had_replies: bool, is_forsaken: bool) {
-        let (now, is_patient, it) = (turn.now.time, self.is_patient(), &mut self.silence);
-        it.is_forsaken |= is_forsaken;
+    pub fn resume(&mut self, turn: &Turn, had_replies: bool, has_left_after_gap: bool) {
+        let (now, is_untimed, it) = (turn.now.time, self.is_untimed(), &mut self.silence);
+        it.has_left_after_gap |= has_left_after_gap;
         if (had_replies && !self.library.is_go_redis) || !it.is_owed {
             // No further piece of a large pipeline would have been so long in coming.
             let may_go_on = it.is_owed || now < it.since + turn.config.op_timeout;
             it.has_written &= may_go_on;
             it.had_written &= may_go_on;
             it.since = now;
-        } else if !is_patient && now > it.since + max_silence(turn) {
+        } else if !is_untimed && now > it.since + max_silence(turn) {
             it.too_long_until = it.too_long_until.max(Some(now));
         }
     }
@@ -149,7 +149,7 @@ impl Client {
     #[inline]
     pub fn resend_limit(&self, turn: &Turn, has_replies: bool, is_first: bool) -> Option<Time> {
         let Silence { has_written, has_hung_up, .. } = self.silence;
-        (self.may_resend() && (has_written || has_hung_up) && !self.is_patient()).then(|| {
+        (self.may_resend() && (has_written || has_hung_up) && !self.is_untimed()).then(|| {
             if is_first {
                 self.silence_limit(turn, has_replies)
             } else {
@@ -160,8 +160,8 @@ impl Client {
 
     /// Whether it has left after a gap, so that none of its writes may run any more.
     #[inline]
-    pub fn has_forsaken_writes(&self) -> bool {
-        self.silence.is_forsaken && self.has_written_without_token
+    pub fn has_left_writes_behind(&self) -> bool {
+        self.silence.has_left_after_gap && self.has_written_without_token
     }
 
     /// Whether a pipeline's first write must wait for any plain commands before it. They were sent
@@ -179,7 +179,7 @@ impl Client {
     pub fn may_have_given_up(&self, due: Time) -> bool {
         let Silence { since, too_long_until, unread_until, .. } = self.silence;
         let covers = |until| due <= until || (self.library.is_go_redis && since < until);
-        self.silence.is_forsaken
+        self.silence.has_left_after_gap
             || unread_until.is_some_and(covers)
             || (self.may_resend() && too_long_until.is_some_and(covers))
     }

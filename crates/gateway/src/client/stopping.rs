@@ -92,8 +92,8 @@ pub enum Repeats {
 
 pub struct Stopping {
     began_at: Time,
-    /// The connection was [patient](crate::client::Patience), so its client takes any error for final.
-    pub was_patient: bool,
+    /// The connection was [untimed](crate::client::TimeoutPolicy), so its client takes any error for final.
+    pub was_untimed: bool,
     pause: Pause,
     short_pieces: u32,
     /// How many pieces have come since one ended within a command.
@@ -108,10 +108,10 @@ pub struct Stopping {
 }
 
 impl Stopping {
-    pub fn new(now: Time, was_patient: bool) -> Stopping {
+    pub fn new(now: Time, was_untimed: bool) -> Stopping {
         Stopping {
             began_at: now,
-            was_patient,
+            was_untimed,
             pause: Pause::since(now),
             short_pieces: 0,
             whole_pieces: 0,
@@ -154,7 +154,7 @@ impl Stopping {
         }
         let streams = self.whole_pieces >= STREAM_PIECES && !self.refuses_commands(now);
         let limit = match repeats {
-            Repeats::Unanswered if self.was_patient || streams => {
+            Repeats::Unanswered if self.was_untimed || streams => {
                 Some(self.began_at + STREAM_TIMEOUT)
             }
             Repeats::Unanswered | Repeats::Unknown => Some(self.began_at + OPEN_TIMEOUT),

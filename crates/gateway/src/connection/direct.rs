@@ -21,7 +21,7 @@ impl Connection {
             return;
         }
         self.begin_turn(turn);
-        if self.is_being_read_out(turn) || turn.now.time < self.sightings.awaited_until {
+        if self.is_being_read_out(turn) || turn.now.time < self.liveness.awaited_until {
             return;
         }
         let is_fresh =

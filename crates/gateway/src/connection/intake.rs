@@ -58,7 +58,7 @@ pub struct Intake {
 
 /// What holds up a connection's commands.
 #[derive(Clone, Copy)]
-pub struct Hindrance {
+pub struct StallCauses {
     /// Its replies wait for the client to read them.
     pub is_backlogged: bool,
     /// The next command has waited for its whole timeout.
@@ -111,7 +111,7 @@ impl Intake {
     }
 
     /// Decides how far to read. Returns how much input to keep, if the rest must be shed.
-    pub fn review(&mut self, turn: &Turn, unread: usize, why: Hindrance) -> Option<usize> {
+    pub fn review(&mut self, turn: &Turn, unread: usize, why: StallCauses) -> Option<usize> {
         let now = turn.now.time;
         self.paced_bytes = paced_bytes(turn);
         self.progress.take_if(|(_, started)| *started >= PROGRESS_BYTES);

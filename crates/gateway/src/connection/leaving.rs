@@ -38,7 +38,7 @@ pub struct Backlog {
 }
 
 #[derive(Default)]
-pub struct Sightings {
+pub struct Liveness {
     pub backlog: Backlog,
     opened_at: Time,
     /// Its end has been announced, though input may be left before that.
@@ -52,16 +52,16 @@ pub struct Sightings {
     pub awaited_until: Time,
     /// When the next command began that wait, which counts towards its time.
     pub awaited_since: Option<Time>,
-    /// When a patient client was last known to be there, or was owed nothing.
+    /// When an untimed client was last known to be there, or was owed nothing.
     pub seen_at: Time,
     /// When a pause was found to have left that too long ago.
     pub doubted_at: Option<Time>,
     pub is_probed: bool,
 }
 
-impl Sightings {
-    pub fn since(opened_at: Time) -> Sightings {
-        Sightings { opened_at, ..Sightings::default() }
+impl Liveness {
+    pub fn since(opened_at: Time) -> Liveness {
+        Liveness { opened_at, ..Liveness::default() }
     }
 
     #[inline]
@@ -83,18 +83,18 @@ impl Connection {
     }
 
     pub fn note_hang_up(&mut self) {
-        self.sightings.has_hung_up = true;
+        self.liveness.has_hung_up = true;
     }
 
     /// Whether its writes may have been overtaken by their own client.
     #[inline]
-    pub fn is_forsaken(&self, gaps: &Gaps, now: Time) -> bool {
-        self.sightings.has_hung_up && gaps.suspects(self.sightings.opened_at, now)
+    pub fn has_left_after_gap(&self, gaps: &Gaps, now: Time) -> bool {
+        self.liveness.has_hung_up && gaps.suspects(self.liveness.opened_at, now)
     }
 
     pub(super) fn presence(&self) -> Presence {
         match self.wants_input() {
-            _ if self.sightings.has_hung_up || self.is_abandoned() => Presence::Gone,
+            _ if self.liveness.has_hung_up || self.is_abandoned() => Presence::Gone,
             true => Presence::There,
             false => Presence::Unknown,
         }
@@ -103,7 +103,7 @@ impl Connection {
     /// Call it before the turn notes when the latest input came.
     #[inline]
     pub(super) fn review_backlog(&mut self, turn: &Turn) {
-        if turn.gaps.suspects(self.sightings.opened_at, turn.now.time) {
+        if turn.gaps.suspects(self.liveness.opened_at, turn.now.time) {
             self.extend_backlog(turn.gaps.seen_at, turn.now.time);
         }
     }
@@ -113,7 +113,7 @@ impl Connection {
     fn extend_backlog(&mut self, gap: Time, now: Time) {
         let (unread, is_full) = (self.input.bytes().len(), self.presence() == Presence::Unknown);
         let end = if is_full { Time(u64::MAX) } else { now + HANG_UP_DELAY * MAX_DELAYS };
-        let Backlog { bytes, until } = &mut self.sightings.backlog;
+        let Backlog { bytes, until } = &mut self.liveness.backlog;
         if *until <= gap {
             if self.input_at.is_none() && unread > 0 {
                 *until = end;
@@ -129,12 +129,12 @@ impl Connection {
     /// Whether its commands must wait for a poll that brings no more of them.
     #[inline]
     pub(super) fn is_being_read_out(&mut self, turn: &Turn) -> bool {
-        if (self.sightings.read_out.is_some() || turn.now.time < self.sightings.awaited_until)
-            && self.sightings.read_out_after == turn.gaps.noticed_in
+        if (self.liveness.read_out.is_some() || turn.now.time < self.liveness.awaited_until)
+            && self.liveness.read_out_after == turn.gaps.noticed_in
         {
             self.review_delay(turn);
         }
-        self.sightings.read_out_after != turn.gaps.noticed_in
+        self.liveness.read_out_after != turn.gaps.noticed_in
             && !self.is_starved
             && self.read_out(turn)
     }
@@ -143,26 +143,26 @@ impl Connection {
     fn read_out(&mut self, turn: &Turn) -> bool {
         let (now, &Gaps { poll, read_through, noticed_in, absence, .. }) =
             (turn.now.time, turn.gaps);
-        if turn.gaps.suspects(self.sightings.opened_at, now) {
-            if std::mem::take(&mut self.sightings.has_new_input) {
-                self.sightings.last_input_in = poll;
+        if turn.gaps.suspects(self.liveness.opened_at, now) {
+            if std::mem::take(&mut self.liveness.has_new_input) {
+                self.liveness.last_input_in = poll;
             }
-            self.sightings.read_out = self.has_room_to_read_out(turn).then(ReadOut::default);
+            self.liveness.read_out = self.has_room_to_read_out(turn).then(ReadOut::default);
             match self.presence() {
-                Presence::There if read_through <= self.sightings.last_input_in.max(noticed_in) => {
+                Presence::There if read_through <= self.liveness.last_input_in.max(noticed_in) => {
                     return true;
                 }
-                Presence::Unknown if self.sightings.read_out.is_none() => {
+                Presence::Unknown if self.liveness.read_out.is_none() => {
                     self.refuse_unread_writes(turn)
                 }
                 Presence::Unknown => {
                     self.conversation.client.note_absence(turn, absence, now + RESET_DELAY)
                 }
-                Presence::There => self.sightings.awaited_until = now + HANG_UP_DELAY,
+                Presence::There => self.liveness.awaited_until = now + HANG_UP_DELAY,
                 Presence::Gone => {}
             }
         }
-        self.sightings.read_out_after = noticed_in;
+        self.liveness.read_out_after = noticed_in;
         false
     }
 
@@ -170,7 +170,7 @@ impl Connection {
     #[cold]
     fn review_delay(&mut self, turn: &Turn) {
         let has_room = self.has_room_to_read_out(turn);
-        let (now, Sightings { read_out, awaited_until, .. }) = (turn.now.time, &mut self.sightings);
+        let (now, Liveness { read_out, awaited_until, .. }) = (turn.now.time, &mut self.liveness);
         if !has_room {
             *read_out = None;
             let has_backlog = self.input.bytes().len() >= BACKLOG_BYTES;

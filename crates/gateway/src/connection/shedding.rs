@@ -4,7 +4,7 @@
 //! come is skipped as the rest arrives. The rules for reading ahead are in [`super::intake`].
 
 use super::Connection;
-use super::intake::{Hindrance, MAX_READ_AHEAD_BYTES};
+use super::intake::{MAX_READ_AHEAD_BYTES, StallCauses};
 use crate::command::{Shed, Transaction, Words};
 use crate::resp::{Limits, ProtocolError};
 use crate::thread::{LARGE_INPUT_BYTES, Turn, with_grace};
@@ -15,7 +15,7 @@ const MIN_PARTIAL_SHED_BYTES: usize = LARGE_INPUT_BYTES / 2;
 
 impl Connection {
     pub(super) fn review_intake(&mut self, turn: &Turn) {
-        let why = Hindrance {
+        let why = StallCauses {
             is_backlogged: self.is_backlogged(),
             is_blocked: self.conversation.is_blocked(),
             is_overdue: self.deadlines.next().is_some_and(|due| due <= turn.now.time),
@@ -58,7 +58,7 @@ impl Connection {
         }
         let (now, timeout) = (turn.now.time, turn.config.op_timeout);
         let due = with_grace(due, *self.crowded_since.get_or_insert(now), timeout);
-        if now < due || self.conversation.client.is_patient() {
+        if now < due || self.conversation.client.is_untimed() {
             turn.lacks_room = true;
             return true;
         }

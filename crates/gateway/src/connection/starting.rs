@@ -27,11 +27,11 @@ impl Connection {
         if self.is_being_read_out(turn) {
             return true;
         }
-        turn.awaits_hang_up = turn.now.time < self.sightings.awaited_until;
+        turn.awaits_hang_up = turn.now.time < self.liveness.awaited_until;
         while self.conversation.repeat_deferred(turn, self.is_backlogged()) {}
         while turn.work < COMMANDS_PER_TURN {
             if self.conversation.is_blocked()
-                && self.conversation.tend_blocked(turn, self.presence())
+                && self.conversation.run_blocked(turn, self.presence())
             {
                 return true;
             }
@@ -80,10 +80,10 @@ impl Connection {
             self.starve();
             return Ok(false);
         };
-        (turn.due, turn.is_backlog) = (due, self.sightings.backlog.bytes > 0);
+        (turn.due, turn.is_backlog) = (due, self.liveness.backlog.bytes > 0);
         turn.is_overdue = due <= turn.now.time;
         turn.may_be_given_up = self.conversation.client.may_have_given_up(due);
-        let began = self.sightings.awaited_since.take().unwrap_or(turn.now.time);
+        let began = self.liveness.awaited_since.take().unwrap_or(turn.now.time);
         turn.deadline = match turn.core.view() {
             Some(_) => with_grace(due, began, turn.config.op_timeout),
             None => due,
@@ -111,7 +111,7 @@ impl Connection {
             Some(Err(Wait::ForView)) => self.parked_until = Some(turn.deadline),
             Some(Err(Wait::Briefly)) => {
                 let counts = turn.awaits_hang_up && !planted("start afresh after a hang-up's wait");
-                self.sightings.awaited_since = counts.then_some(began);
+                self.liveness.awaited_since = counts.then_some(began);
                 self.parked_until = Some(turn.now.time + CONFIRM_POLL);
             }
             Some(Err(Wait::ForEarlier)) => {}

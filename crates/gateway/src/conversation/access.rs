@@ -90,7 +90,7 @@ impl Conversation {
     /// Returns whether it has run out of time to give the password. After `RESET`, it may still be owed
     /// the replies to commands that it was entitled to, and is then given more.
     #[inline]
-    pub fn has_outstayed(&mut self, turn: &Turn) -> bool {
+    pub fn is_login_overdue(&mut self, turn: &Turn) -> bool {
         if self.identity.stranger_until.is_none_or(|until| turn.now.time < until) {
             return false;
         }

@@ -9,7 +9,7 @@
 //! [`Conversation::step_end`] applies it. A command that is asked to wait, such as `SESSION WAIT`,
 //! sets its own limit, and takes the lesser of that and [`Conversation::last_moment`].
 //! A write's first step begins with its wait for a hang-up, if there has been a [gap](crate::thread::Gaps).
-//! A command that waits for data is held to the rule in each of its [looks](super::blocking).
+//! A command that waits for data is held to the rule in each of its [fetches](super::blocking).
 //!
 //! The rule has two exceptions. An overdue command gets no quarter if its shard has just let
 //! another of the connection's commands time out. And one that the gateway itself held back, behind
@@ -54,7 +54,7 @@ impl Conversation {
     /// needs that before a stop, since any reply breaks another library's silence.
     #[inline]
     pub fn plain_cutoff(&self, turn: &Turn) -> Time {
-        if self.client.has_forsaken_writes() {
+        if self.client.has_left_writes_behind() {
             return turn.now.time;
         }
         let cutoff = if self.client.library().is_go_redis {

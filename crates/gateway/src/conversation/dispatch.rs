@@ -53,7 +53,7 @@ impl Conversation {
         {
             return Ok(step);
         }
-        // A session halts at its first fault, and a cluster client is sent elsewhere. So neither is patient.
+        // A session halts at its first fault, and a cluster client is sent elsewhere. So neither is untimed.
         if matches!(verb, Verb::Script | Verb::Publish | Verb::Subscribe(_))
             && self.port != Port::Session
             && self.cluster_client.is_none()

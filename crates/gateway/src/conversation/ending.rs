@@ -3,19 +3,23 @@
 use tidemark_dpr::Time;
 
 use super::Conversation;
-use crate::client::{ANSWER_TIMEOUT, HELD_BYTES, Input, Patience, Repeats, Stopping};
+use crate::client::{ANSWER_TIMEOUT, HELD_BYTES, Input, Repeats, Stopping, TimeoutPolicy};
 use crate::command::Port;
 
 impl Conversation {
     pub fn stop(&mut self, now: Time) {
-        let was_patient = self.client.is_patient();
-        self.client.set_patience(if was_patient { Patience::Ending } else { Patience::Never });
+        let was_untimed = self.client.is_untimed();
+        self.client.set_timeout_policy(if was_untimed {
+            TimeoutPolicy::Ending
+        } else {
+            TimeoutPolicy::Timed
+        });
         if let Some(client) = &mut self.cluster_client {
             client.watches.outlast_connection = true;
         }
         if self.client.has_written_without_token() || self.transaction.is_some() {
-            self.stopping = Some(Box::new(Stopping::new(now, was_patient)));
-            if !was_patient {
+            self.stopping = Some(Box::new(Stopping::new(now, was_untimed)));
+            if !was_untimed {
                 self.stop_cutoff = Some(now + ANSWER_TIMEOUT);
             }
         } else {
@@ -36,7 +40,7 @@ impl Conversation {
         if !stopping.refuses_commands(now) {
             return false;
         }
-        let is_let_go = stopping.was_patient && self.repeats() == Repeats::Unanswered;
+        let is_let_go = stopping.was_untimed && self.repeats() == Repeats::Unanswered;
         // Nothing starts while the session has a request in flight, which may yet halt it.
         self.end_if(is_let_go && !self.is_session_busy());
         !is_let_go
@@ -75,8 +79,8 @@ impl Conversation {
             || self.watched.is_some()
             || self.halt.is_some()
             || !self.refused_setups.is_empty();
-        let was_patient = self.stopping.as_ref().is_some_and(|it| it.was_patient);
-        if (self.client.library().keeps_replies || was_patient) && !is_guarded {
+        let was_untimed = self.stopping.as_ref().is_some_and(|it| it.was_untimed);
+        if (self.client.library().keeps_replies || was_untimed) && !is_guarded {
             Repeats::Unanswered
         } else if self.client.library().times_whole_write {
             Repeats::Pipeline
@@ -92,7 +96,7 @@ impl Conversation {
         if self.watched.is_some() || self.transaction.is_some() {
             (self.stopping, self.stop_cutoff) = (None, None);
         } else if self.client.has_spoken()
-            && !(self.is_stopping() || self.is_over() || self.queue.is_probing_senior())
+            && !(self.is_stopping() || self.is_over() || self.queue.is_probing_oldest())
         {
             self.stop(now);
         }

@@ -13,7 +13,7 @@ use tidemark_dpr::Time;
 use super::Conversation;
 use super::dispatch::Step;
 use crate::command::{Refusal, Start, Verb, Wait, Words, encode};
-use crate::thread::{MAX_WATCHERS, Sighting, Turn, Watcher};
+use crate::thread::{MAX_WATCHERS, MonitorEvent, Turn, Watcher};
 
 const POLL: Duration = Duration::from_millis(10);
 /// About twice what a process makes in that time, at most.
@@ -80,10 +80,10 @@ impl Conversation {
             return;
         };
         monitor.poll_at = turn.now.time + POLL;
-        let sightings = monitor.watcher.take(if has_room { MAX_LINES_PER_POLL } else { return });
-        for sighting in sightings {
-            let line = match &*sighting {
-                Sighting::Command { database, keys, .. }
+        let events = monitor.watcher.take(if has_room { MAX_LINES_PER_POLL } else { return });
+        for event in events {
+            let line = match &*event {
+                MonitorEvent::Command { database, keys, .. }
                     if self
                         .identity
                         .login()
@@ -91,9 +91,11 @@ impl Conversation {
                 {
                     continue;
                 }
-                Sighting::Command { line, .. } => line,
+                MonitorEvent::Command { line, .. } => line,
                 // It has the form of the others, which tools parse.
-                Sighting::Gap => &format!("{} [0 0.0.0.0:0] \"(commands left out)\"", date(turn)),
+                MonitorEvent::Gap => {
+                    &format!("{} [0 0.0.0.0:0] \"(commands left out)\"", date(turn))
+                }
             };
             self.queue.out_of_turn().extend_from_slice(format!("+{line}\r\n").as_bytes());
         }
@@ -125,7 +127,7 @@ impl Conversation {
             write_words(&mut line, &[REDACTED]);
         }
         let (database, keys) = (self.database, keys_of(command).unwrap_or_default());
-        turn.shared.monitors.add(turn.now.time, Sighting::Command { line, database, keys });
+        turn.shared.monitors.add(turn.now.time, MonitorEvent::Command { line, database, keys });
     }
 }
 

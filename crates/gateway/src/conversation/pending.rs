@@ -178,8 +178,8 @@ impl Conversation {
                 self.queue.complete_batch(turn, batch, session.worldline(), result)
             }
             Purpose::Watch => self.queue.end_watch(),
-            Purpose::Look(waiter) => self.complete_look(turn.now.time, waiter, session, result),
-            Purpose::LookCommit => self.leftovers.end_watch(),
+            Purpose::Fetch(waiter) => self.complete_fetch(turn.now.time, waiter, session, result),
+            Purpose::FetchCommit => self.leftovers.end_watch(),
         }
     }
 

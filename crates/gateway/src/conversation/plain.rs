@@ -12,7 +12,7 @@ use crate::thread::Turn;
 impl Conversation {
     #[inline]
     pub fn start_plain(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Start<Step> {
-        self.client.apply_patience(turn);
+        self.client.apply_timeout_policy(turn);
         let mut scratch = std::mem::take(turn.scratch);
         scratch.clear();
         let outcome = self.start_plain_in(turn, &mut scratch, args);
@@ -42,8 +42,8 @@ impl Conversation {
             let slot = slot_for_clients(command, self.database, route?);
             self.admit(turn, Applicant { slot, has_token: false })?;
             self.correct_random_pick(turn, command, route?, args)?;
-            self.await_senior(turn, command)?;
-            if command.spec().name == "pubsub" && self.answer_pubsub_as_junior(turn, args)? {
+            self.await_oldest(turn, command)?;
+            if command.spec().name == "pubsub" && self.answer_pubsub_as_other_master(turn, args)? {
                 return Ok(Step::Taken);
             }
         }
@@ -77,7 +77,7 @@ impl Conversation {
 
     /// A transaction is one plain command.
     pub fn exec_plain(&mut self, turn: &mut Turn) -> Start<Step> {
-        self.client.apply_patience(turn);
+        self.client.apply_timeout_policy(turn);
         let has_write = self.transaction.as_ref().is_some_and(|it| it.has_write);
         Wait::ForEarlier.when(self.calls.hold_up_data())?;
         self.allow_attempt(turn, true, has_write)?;

@@ -93,7 +93,7 @@ impl Conversation {
         let is_held = self.subscriber.as_ref().is_some_and(|it| it.is_unconfirmed());
         Wait::ForEarlier.when(!self.is_idle())?;
         if turn.core.view().is_none() {
-            self.client.apply_patience(turn);
+            self.client.apply_timeout_policy(turn);
         }
         turn.need_view(|| Refusal::CannotKnow)?;
         let mut sharded = names.iter().filter(|_| kind == TopicKind::ShardChannel);
@@ -174,7 +174,7 @@ impl Conversation {
     /// A cluster client adds up every master's `PUBSUB`. Answers it, and returns true, unless this
     /// gateway is the one to give the whole.
     #[cold]
-    pub fn answer_pubsub_as_junior(
+    pub fn answer_pubsub_as_other_master(
         &mut self,
         turn: &Turn,
         args: &[&[u8]],

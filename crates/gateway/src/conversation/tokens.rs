@@ -173,7 +173,7 @@ impl Conversation {
         result: Result<Answer, Failure>,
     ) {
         if self.blocked.is_some()
-            && self.outlasts_token_look(turn, (session.worldline(), token_call.shard), &result)
+            && self.outlasts_token_fetch(turn, (session.worldline(), token_call.shard), &result)
         {
             if let Err(Failure::Blocked(_)) = result {
                 self.renew_held_token(turn, &mut session, token_call.basis);
@@ -194,7 +194,7 @@ impl Conversation {
                     (false, Some(_)) => Refusal::of_token_write,
                     (false, None) => Refusal::of_token,
                 };
-                let refusal = self.of_last_look(refusal(failure));
+                let refusal = self.of_last_fetch(refusal(failure));
                 self.reply().error(refusal);
             }
         }

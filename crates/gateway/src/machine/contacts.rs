@@ -1,4 +1,4 @@
-//! Asking the driver, a few times a second, whether the [patient](crate::client::Patience) clients are still there.
+//! Asking the driver, a few times a second, whether the [untimed](crate::client::TimeoutPolicy) clients are still there.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,7 +14,7 @@ const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Contacts {
-    pub patient: BTreeSet<ConnectionId>,
+    pub untimed: BTreeSet<ConnectionId>,
     review_at: Time,
     is_due: bool,
     /// After a pause, all requests stay held while this is so.
@@ -34,12 +34,12 @@ impl Contacts {
         if self.is_undecided {
             return Some(Time(0));
         }
-        (!self.patient.is_empty()).then_some(self.review_at)
+        (!self.untimed.is_empty()).then_some(self.review_at)
     }
 }
 
 impl Gateway {
-    /// Times out the commands of patient clients that may have gone. Call it after each
+    /// Times out the commands of untimed clients that may have gone. Call it after each
     /// [`advance`](Self::advance).
     #[inline]
     pub fn review_contacts(
@@ -52,10 +52,10 @@ impl Gateway {
             return;
         }
         self.contacts.is_undecided = false;
-        for id in self.contacts.patient.clone() {
-            let (slot, mut turn) = self.lend(now, core, id);
+        for id in self.contacts.untimed.clone() {
+            let (slot, mut turn) = self.slot_and_turn(now, core, id);
             let is_decided = slot.connection.review_contact(&mut turn, || ask(id));
-            if !slot.connection.conversation.client.is_patient() {
+            if !slot.connection.conversation.client.is_untimed() {
                 self.wake(id);
             }
             self.contacts.is_undecided |= !is_decided;

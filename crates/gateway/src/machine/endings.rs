@@ -122,7 +122,7 @@ impl Gateway {
         if is_new || (has_hang_ups && self.gaps.suspects(Time(0), now.time)) {
             core.give_up(now, |tag| {
                 let connection = self.connection(tag.connection);
-                connection.is_forsaken(&self.gaps, now.time)
+                connection.has_left_after_gap(&self.gaps, now.time)
                     && connection.conversation.client.has_written_without_token()
             });
         }

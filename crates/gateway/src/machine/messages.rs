@@ -51,7 +51,7 @@ impl Gateway {
                 // A cluster client subscribes to expiries at every master.
                 Some(Heard::Message(it))
                     if it.is_about_expiry
-                        && self.home.as_ref().is_some_and(|home| !home.is_senior) =>
+                        && self.home.as_ref().is_some_and(|home| !home.is_oldest) =>
                 {
                     work += DELIVERY_WORK;
                 }

@@ -1,4 +1,4 @@
-//! What a hosted gateway's clients must be told when shards, or the senior's role, leave its worker.
+//! What a hosted gateway's clients must be told when shards, or the oldest master's role, leave its worker.
 
 use tidemark_client_core::Core;
 use tidemark_command::TopicKind;
@@ -23,7 +23,7 @@ impl Gateway {
             }
         }
         if news.has_new_rank {
-            // Two workers cannot agree on the last expiry that the former senior passes on.
+            // Two workers cannot agree on the last expiry that the former oldest master passes on.
             let told = self.topics.all().filter(|(topic, _)| topic.hears_expiries());
             told.map(|(_, id)| id)
                 .collect::<Vec<_>>()

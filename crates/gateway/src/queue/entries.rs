@@ -76,8 +76,8 @@ pub enum Role {
     RecordedWatch,
     /// It removes such a record, and has no reply.
     Removal,
-    /// It only shows that the senior master is there, and has no reply.
-    SeniorProbe,
+    /// It only shows that the oldest master is there, and has no reply.
+    OldestProbe,
 }
 
 pub enum State {

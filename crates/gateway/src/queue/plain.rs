@@ -40,8 +40,8 @@ pub(super) struct Plain {
     doubts: u64,
     /// How many reads have had an error from the gateway.
     failed_reads: u64,
-    /// The shard that was last [probed](Queue::probe_senior), and whether it answered.
-    senior_probe: Option<(ShardId, bool)>,
+    /// The shard that was last [probed](Queue::probe_oldest), and whether it answered.
+    oldest_probe: Option<(ShardId, bool)>,
     /// Everything ends by then, however much time it has been given.
     cutoff: Time,
     /// The queue holds a cluster-wide command, which nothing may join.
@@ -75,8 +75,8 @@ impl Queue {
         self.plain.failed_reads += 1;
     }
 
-    pub fn take_senior_probe(&mut self) -> Option<(ShardId, bool)> {
-        self.plain.senior_probe.take()
+    pub fn take_oldest_probe(&mut self) -> Option<(ShardId, bool)> {
+        self.plain.oldest_probe.take()
     }
 
     /// How many completions the client still owes it.
@@ -154,17 +154,17 @@ impl Queue {
         }
     }
 
-    pub fn probe_senior(&mut self, its_shard: ShardId, due: Time) {
+    pub fn probe_oldest(&mut self, its_shard: ShardId, due: Time) {
         let mut ping = Vec::new();
         encode_command(&mut ping, &[&b"ping"[..]]);
         self.note_arrival(due);
         self.push_part(its_shard, &ping, false, due, Protocol::default());
-        self.entries.part(self.plain.end - 1).role = Role::SeniorProbe;
+        self.entries.part(self.plain.end - 1).role = Role::OldestProbe;
     }
 
     /// Whether a command that is still in the input waits for such a probe.
-    pub fn is_probing_senior(&self) -> bool {
-        matches!(self.entries.front(), Some(Kind::Part(part)) if part.role == Role::SeniorProbe)
+    pub fn is_probing_oldest(&self) -> bool {
+        matches!(self.entries.front(), Some(Kind::Part(part)) if part.role == Role::OldestProbe)
     }
 
     pub fn push_removal(&mut self, shard: ShardId, command: &[u8], due: Time) {
@@ -325,7 +325,7 @@ impl Queue {
         let Entry { kind, protocol, .. } = self.entries.pop();
         let mut reply = Writer::new(output.tail(), protocol).for_go_redis(is_for_go_redis);
         match kind {
-            Kind::Part(part) if matches!(part.role, Role::SeniorProbe | Role::Removal) => {
+            Kind::Part(part) if matches!(part.role, Role::OldestProbe | Role::Removal) => {
                 self.retire(turn, part)
             }
             Kind::Part(part) => self.answer_part(turn, part, &mut reply)?,
@@ -449,8 +449,8 @@ impl Queue {
 
     #[inline]
     fn retire(&mut self, turn: &Turn, part: Part) {
-        if part.role == Role::SeniorProbe {
-            self.plain.senior_probe = Some((part.shard, self.outcome(&part).is_ok()));
+        if part.role == Role::OldestProbe {
+            self.plain.oldest_probe = Some((part.shard, self.outcome(&part).is_ok()));
         }
         let State::Replied(batch, _) = part.state else {
             match part.role {
@@ -459,7 +459,7 @@ impl Queue {
                     self.plain.failed_reads += u64::from(!part.is_write);
                 }
                 Role::Watch | Role::RecordedWatch => self.plain.doubts += 1,
-                Role::SeniorProbe | Role::Removal => {}
+                Role::OldestProbe | Role::Removal => {}
             }
             if matches!(self.outcome(&part), Err(Refusal::NotRun | Refusal::InDoubt)) {
                 self.timeouts.note(turn, Some(part.shard));

@@ -4,7 +4,7 @@
 //! connection's session. As plain commands they go to every shard at once, unless they load or
 //! remove scripts.
 //!
-//! A cluster client asks every worker. The [senior](crate::thread::Rank) answers for all the keys, and
+//! A cluster client asks every worker. The [oldest master](crate::thread::Rank) answers for all the keys, and
 //! each gives its own shards' statistics.
 
 use tidemark_command::catalog::Catalog;
@@ -92,7 +92,7 @@ impl Sweep {
         let (rank, all_if) = (turn.rank(), |is_so| if is_so { all() } else { Vec::new() });
         let (goal, route) = match Keyword::of(args[0]).bytes() {
             b"DBSIZE" => (Goal::Size(0), all_if(rank.counts()?)),
-            // A client may not know the senior, and a second flush hides nothing.
+            // A client may not know the oldest master, and a second flush hides nothing.
             b"FLUSHALL" | b"FLUSHDB" => (Goal::Write, all()),
             b"FUNCTION" if changes_code(args[1]) => {
                 let may_repeat = turn.home.is_some();
@@ -144,7 +144,7 @@ impl Sweep {
                 command.clear();
                 encode_command(&mut command, &[&[args[0], within.as_bytes()], &args[2..]].concat());
                 // A scan that has begun goes on, wherever that was.
-                let mut route = all_if(rank != Rank::Junior || args[1] != b"0");
+                let mut route = all_if(rank != Rank::Other || args[1] != b"0");
                 route.retain(|later| u64::from(later.0) >= shard);
                 route.truncate(2);
                 (Goal::Scan, route)

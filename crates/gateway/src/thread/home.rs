@@ -8,7 +8,7 @@ use tidemark_command::{shard_of, slot_of};
 use tidemark_dpr::{ClientId, Epoch, Now, RanAt, ShardId, Time, WorldLine};
 use tidemark_proto::{Event, Figures, Hold, Link, Links, Revision, View, WorkerId};
 
-use super::senior::Handovers;
+use super::oldest_master::Handovers;
 
 /// How often the worker is asked for its view and its shards.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
@@ -31,7 +31,7 @@ pub trait Host {
 #[derive(Default)]
 pub(crate) struct News {
     pub has_lost_shards: bool,
-    /// It has become the senior, or ceased to be.
+    /// It has become the oldest master, or ceased to be.
     pub has_new_rank: bool,
 }
 
@@ -49,13 +49,13 @@ pub struct Home {
     /// That of the gateway's own view, by which the next two were judged.
     revision: Revision,
     lost: BTreeSet<ShardId>,
-    pub(crate) is_senior: bool,
+    pub(crate) is_oldest: bool,
     pub(crate) figures: Option<(Time, Figures)>,
 }
 
 impl Home {
     pub fn new(worker: WorkerId, address: SocketAddr) -> Home {
-        let (handovers, held, first_epochs, reviewed_at, revision, lost, is_senior) =
+        let (handovers, held, first_epochs, reviewed_at, revision, lost, is_oldest) =
             Default::default();
         Home {
             worker,
@@ -66,7 +66,7 @@ impl Home {
             reviewed_at,
             revision,
             lost,
-            is_senior,
+            is_oldest,
             figures: None,
         }
     }
@@ -104,11 +104,11 @@ impl Home {
         let lost =
             self.held.iter().copied().filter(|&shard| view.layout.owner(shard) != self.worker);
         let lost_before = std::mem::replace(&mut self.lost, lost.collect());
-        let was_senior =
-            std::mem::replace(&mut self.is_senior, view.senior_master() == self.worker);
+        let was_oldest =
+            std::mem::replace(&mut self.is_oldest, view.oldest_master() == self.worker);
         News {
             has_lost_shards: !self.lost.is_subset(&lost_before),
-            has_new_rank: was_senior != self.is_senior,
+            has_new_rank: was_oldest != self.is_oldest,
         }
     }
 

@@ -6,7 +6,7 @@ mod gaps;
 mod home;
 mod limits;
 mod monitors;
-mod senior;
+mod oldest_master;
 mod shared;
 mod sources;
 mod spikes;
@@ -22,8 +22,8 @@ pub use self::limits::{
     Claimant, Demand, Forecast, Grant, Holdings, KEPT_DEPTH, LARGE_INPUT_BYTES, LAST_INPUT_DELAY,
     MAX_BACKLOG_BYTES, MAX_READ_BYTES_PER_POLL, MAX_SHARED_REPLY_BYTES, ROOM_POLL, Room,
 };
-pub use self::monitors::{MAX_WATCHERS, Sighting, Watcher};
-pub use self::senior::{HANDOVER_SPAN, Rank};
+pub use self::monitors::{MAX_WATCHERS, MonitorEvent, Watcher};
+pub use self::oldest_master::{HANDOVER_SPAN, Rank};
 pub use self::shared::{CommandCount, Share, Shared};
 pub use self::sources::Sources;
 pub use self::spikes::{EVENTS, History};

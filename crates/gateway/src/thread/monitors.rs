@@ -17,7 +17,7 @@ const MAX_LINES_PER_PERIOD: usize = 1000;
 const MAX_KEPT_LINES: usize = 2 * MAX_LINES_PER_PERIOD;
 pub const MAX_WATCHERS: usize = 8;
 
-pub enum Sighting {
+pub enum MonitorEvent {
     /// `keys` are all that it names. With none, it may be about any key or channel.
     Command { line: String, database: Database, keys: Vec<Box<[u8]>> },
     /// Commands may be missing here.
@@ -36,7 +36,7 @@ pub struct Monitors {
 #[derive(Default)]
 struct Recent {
     watchers: usize,
-    sightings: VecDeque<Arc<Sighting>>,
+    events: VecDeque<Arc<MonitorEvent>>,
     /// The number that the next will have.
     end: u64,
     period_ends_at: Time,
@@ -55,7 +55,7 @@ impl Monitors {
         now.0 >= self.wanted_from_ns.0.load(Relaxed)
     }
 
-    pub fn add(&self, now: Time, sighting: Sighting) {
+    pub fn add(&self, now: Time, event: MonitorEvent) {
         let mut recent = self.lock();
         // Another thread may have used up the period, or let the last watcher go.
         if !self.want_commands(now) {
@@ -66,10 +66,10 @@ impl Monitors {
         }
         if recent.lines_left == 0 {
             self.wanted_from_ns.0.store(recent.period_ends_at.0, Relaxed);
-            return recent.push(Sighting::Gap);
+            return recent.push(MonitorEvent::Gap);
         }
         recent.lines_left -= 1;
-        recent.push(sighting);
+        recent.push(event);
     }
 
     /// `None` if there are too many watchers.
@@ -89,11 +89,11 @@ impl Monitors {
 }
 
 impl Recent {
-    fn push(&mut self, sighting: Sighting) {
-        if self.sightings.len() == MAX_KEPT_LINES {
-            self.sightings.pop_front();
+    fn push(&mut self, event: MonitorEvent) {
+        if self.events.len() == MAX_KEPT_LINES {
+            self.events.pop_front();
         }
-        self.sightings.push_back(Arc::new(sighting));
+        self.events.push_back(Arc::new(event));
         self.end += 1;
     }
 }
@@ -105,12 +105,12 @@ pub struct Watcher {
 
 impl Watcher {
     /// Up to `most` of those that it has not had, after a gap if it has fallen too far behind.
-    pub fn take(&mut self, most: usize) -> Vec<Arc<Sighting>> {
+    pub fn take(&mut self, most: usize) -> Vec<Arc<MonitorEvent>> {
         let recent = self.monitors.lock();
-        let first = recent.end - recent.sightings.len() as u64;
-        let mut taken = Vec::from_iter((self.next < first).then(|| Arc::new(Sighting::Gap)));
+        let first = recent.end - recent.events.len() as u64;
+        let mut taken = Vec::from_iter((self.next < first).then(|| Arc::new(MonitorEvent::Gap)));
         let from = self.next.max(first);
-        taken.extend(recent.sightings.range((from - first) as usize..).take(most).cloned());
+        taken.extend(recent.events.range((from - first) as usize..).take(most).cloned());
         self.next = recent.end.min(from + most as u64);
         taken
     }
@@ -122,7 +122,7 @@ impl Drop for Watcher {
         recent.watchers -= 1;
         if recent.watchers == 0 {
             self.monitors.wanted_from_ns.0.store(u64::MAX, Relaxed);
-            recent.sightings = VecDeque::new();
+            recent.events = VecDeque::new();
         }
     }
 }

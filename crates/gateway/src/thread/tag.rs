@@ -28,7 +28,7 @@ pub enum Purpose {
     /// A commit that a plain command waits for.
     Watch,
     /// A blocking command's request without a token, or the one that puts back what it took.
-    Look(WaiterId),
+    Fetch(WaiterId),
     /// The commit of one of those.
-    LookCommit,
+    FetchCommit,
 }

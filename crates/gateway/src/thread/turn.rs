@@ -14,7 +14,7 @@ use super::limits::{
     Claimant, Demand, FREE_REPLY_POOL_BYTES, Grant, Holdings, KEPT_DEPTH, MAX_SHARED_REPLY_BYTES,
     MIN_FREE_REPLY_BYTES, Room,
 };
-use super::senior::Rank;
+use super::oldest_master::Rank;
 use super::shared::Shared;
 use super::sources::Sources;
 use super::tag::{ConnectionId, Purpose, Tag};
@@ -120,7 +120,7 @@ impl Turn<'_> {
     }
 
     pub fn rank(&self) -> Rank {
-        self.home.map_or(Rank::Senior, |it| {
+        self.home.map_or(Rank::Oldest, |it| {
             it.handovers.clone().rank(self.now.time, self.view(), it.worker)
         })
     }

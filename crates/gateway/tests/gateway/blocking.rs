@@ -10,7 +10,7 @@ use tidemark_proto::{BlockingHead, Busy, Intent, Outcome, Pinned};
 use crate::rig::{OP_TIMEOUT_MS, Rig};
 use crate::stopping::pause;
 
-const LOOK_EVERY_MS: u64 = 2000;
+const FETCH_EVERY_MS: u64 = 2000;
 
 fn find_nothing(rig: &mut Rig) {
     rig.respond(Outcome::Blocked { was_first: true }, &Reply::Nil);
@@ -44,7 +44,7 @@ fn the_wait_counts_toward_no_deadline_of_its_pipeline() {
         assert_eq!(rig.hear(id), ":1");
         for _ in 0..10 {
             find_nothing(rig);
-            rig.pass_ms(LOOK_EVERY_MS);
+            rig.pass_ms(FETCH_EVERY_MS);
             rig.confirm();
             assert_eq!((rig.hear(id), intent(rig)), (String::new(), Intent::Wait));
         }
@@ -71,7 +71,7 @@ fn encoded(line: &str) -> Vec<u8> {
 }
 
 #[test]
-fn a_look_that_gets_no_answer_is_pursued_until_it_has_one() {
+fn a_fetch_that_gets_no_answer_is_pursued_until_it_has_one() {
     on_each_port(|rig, id| {
         rig.send(id, "BLPOP q 0");
         find_nothing(rig);
@@ -241,10 +241,10 @@ fn a_token_does_not_expire_while_its_command_waits() {
         rig.set_session_ttl(Duration::from_secs(5));
         let token = rig.new_token(id);
         rig.send(id, &format!("SESSION DO {token} BLPOP q 0"));
-        for look in 1..200 {
+        for fetch in 1..200 {
             find_nothing(rig);
-            rig.confirm_uptime(look * LOOK_EVERY_MS);
-            pass_in_touch(rig, LOOK_EVERY_MS + 250);
+            rig.confirm_uptime(fetch * FETCH_EVERY_MS);
+            pass_in_touch(rig, FETCH_EVERY_MS + 250);
             assert_eq!(rig.hear(id), "");
         }
         finish(rig);
@@ -278,7 +278,7 @@ fn a_close_is_seen_behind_a_long_pipeline() {
         find_nothing(rig);
         assert!(rig.gateway.wants_input(id));
         rig.gateway.handle_end(id);
-        rig.pass_ms(LOOK_EVERY_MS);
+        rig.pass_ms(FETCH_EVERY_MS);
         assert!(rig.requests().is_empty() && rig.gateway.is_finished(id));
     });
 }
@@ -294,12 +294,12 @@ fn a_client_whose_close_could_not_be_seen_takes_nothing() {
         rig.gateway.handle_input(id, unknown.as_bytes());
         rig.settle();
     }
-    rig.pass_ms(LOOK_EVERY_MS);
+    rig.pass_ms(FETCH_EVERY_MS);
     assert!(rig.requests().is_empty() && rig.hear(id).starts_with("-INDOUBT this attempt failed"));
 }
 
 #[test]
-fn a_look_that_a_busy_shard_has_put_off_takes_nothing_once_its_client_has_left() {
+fn a_fetch_that_a_busy_shard_has_put_off_takes_nothing_once_its_client_has_left() {
     for is_reset in [false, true] {
         on_each_port(|rig, id| {
             rig.send(id, "BLPOP q 0");
@@ -324,7 +324,7 @@ fn a_look_that_a_busy_shard_has_put_off_takes_nothing_once_its_client_has_left()
 fn a_pop_for_a_client_that_has_left_is_caught() {
     tidemark_dpr::probe::observe(
         Some("wait for a client that has left"),
-        a_look_that_a_busy_shard_has_put_off_takes_nothing_once_its_client_has_left,
+        a_fetch_that_a_busy_shard_has_put_off_takes_nothing_once_its_client_has_left,
     );
 }
 

@@ -108,7 +108,7 @@ fn a_long_pipeline_that_tcp_delivers_after_a_gap_is_read_to_its_end_before_it_wr
 }
 
 #[test]
-fn a_pop_whose_client_is_known_to_have_left_never_looks() {
+fn a_pop_whose_client_is_known_to_have_left_never_fetches() {
     let mut rig = Rig::new();
     let id = rig.connect_to(Port::Durable);
     rig.gateway.handle_hang_up(id);

@@ -14,7 +14,6 @@ mod messages;
 mod operators;
 mod order;
 mod overlap;
-mod patience;
 mod plain;
 mod refusals;
 mod repeat;
@@ -26,6 +25,7 @@ mod setup;
 mod silence;
 mod stopping;
 mod tokens;
+mod untimed;
 mod waits;
 mod withheld;
 

@@ -220,7 +220,7 @@ fn a_library_that_repeats_whole_pipelines_is_let_go_only_at_a_pause() {
 }
 
 #[test]
-fn a_patient_client_is_let_go_and_not_refused_even_if_the_gateway_stalls() {
+fn an_untimed_client_is_let_go_and_not_refused_even_if_the_gateway_stalls() {
     for step_ms in [100, 6000] {
         let mut rig = Rig::new();
         let id = rig.connect_stock(Port::Durable);

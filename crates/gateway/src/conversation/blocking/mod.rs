@@ -1,17 +1,17 @@
 //! Commands that may wait for data.
 //!
 //! One starts only when its connection has nothing else unanswered, and nothing starts behind it. It is
-//! then a series of [looks](look). One that finds nothing, or cannot reach its shard, or is rolled back,
-//! has not run and has no reply. No look starts unless the client is seen to be there.
+//! then a series of [fetches](fetch). One that finds nothing, or cannot reach its shard, or is rolled back,
+//! has not run and has no reply. No fetch starts unless the client is seen to be there.
 //!
 //! The command has no deadline, so it outlasts any outage for as long as its client does. If the client
 //! leaves first, what was popped for it is [put back](put_back), so it may safely ask again.
 //!
-//! Asking again is not safe if the pipeline has written, or a look has taken what cannot be put back.
+//! Asking again is not safe if the pipeline has written, or a fetch has taken what cannot be put back.
 //! Then the command fails, soon after its own timeout and before its client's. So does a pop whose client
 //! sends more after that timeout, since GLIDE gives a call up without leaving.
 
-mod look;
+mod fetch;
 pub mod put_back;
 
 use std::time::Duration;
@@ -21,17 +21,17 @@ use tidemark_dpr::Time;
 use tidemark_dpr::probe::planted;
 use tidemark_proto::{BlockingHead, Intent};
 
-use self::look::{Fate, Look, Ran};
+use self::fetch::{Fate, Fetch, Ran};
 use super::dispatch::Step;
 use super::{Conversation, Life};
 use crate::client::{Presence, RUN_TIMEOUT};
 use crate::command::{NotStarted, Refusal, Shed, Start, Wait, encode};
 use crate::thread::Turn;
 
-/// How often it looks without being woken. That finds a link which has silently broken.
-const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// How often it fetches without being woken. That finds a link which has silently broken.
+const FETCH_EVERY: Duration = Duration::from_secs(2);
 /// The same once its time is up, while all that there is to take is meant for earlier waiters.
-const LAST_LOOK_EVERY: Duration = Duration::from_millis(10);
+const LAST_FETCH_EVERY: Duration = Duration::from_millis(10);
 /// Clients are told to allow a second more than they ask a command to wait.
 const MAX_OVERRUN: Duration = Duration::from_millis(750);
 /// The same for a pop whose client has gone on. GLIDE discards a reply that is half a second late.
@@ -43,23 +43,23 @@ pub struct Blocked {
     is_write: bool,
     pub token: Option<HeldToken>,
     until: Option<Time>,
-    /// When an ordinary command would have been answered, unless its client has proved more patient.
+    /// When an ordinary command would have been answered, unless its client has proved to wait longer.
     due: Option<Time>,
-    /// When what its first look took must be answered, if that look came back in time.
-    first_look_due: Option<Time>,
+    /// When what its first fetch took must be answered, if that fetch came back in time.
+    first_fetch_due: Option<Time>,
     /// Since its last turn.
     has_new_input: bool,
     /// It is a pop without a token, and its client has sent more since its time ran out.
     is_passed_over: bool,
-    /// Set once the gateway is stopping: when the command ends, whatever has become of its look.
+    /// Set once the gateway is stopping: when the command ends, whatever has become of its fetch.
     stops_at: Option<Time>,
     /// Its pipeline has written, and would be sent again if the connection closed.
     follows_write: bool,
-    /// Its first look has come to nothing.
+    /// Its first fetch has come to nothing.
     has_waited: bool,
-    /// A look with a token has gone unanswered, so it may have taken something, or may yet.
+    /// A fetch with a token has gone unanswered, so it may have taken something, or may yet.
     may_have_written: bool,
-    /// Since the latest look began.
+    /// Since the latest fetch began.
     is_woken: bool,
     /// The last change to its streams when each `$` was given an id, until that is committed.
     pinned_at: Option<Ran>,
@@ -72,7 +72,7 @@ pub struct Blocked {
 pub struct HeldToken {
     is_retry: bool,
     pub text: Vec<u8>,
-    /// It had expired when the latest look began, so nobody else can have used it since.
+    /// It had expired when the latest fetch began, so nobody else can have used it since.
     pub has_expired: bool,
 }
 
@@ -80,15 +80,15 @@ enum State {
     Starting {
         offer_at: Time,
     },
-    Looking(Look),
-    /// The look is an ordinary token call, in the queue.
-    LookingWithToken {
+    Fetching(Fetch),
+    /// The fetch is an ordinary token call, in the queue.
+    FetchingWithToken {
         due: Time,
     },
     Waiting {
         until: Time,
     },
-    /// It looks in its next turn, unless more input comes first. So the socket is polled once more
+    /// It fetches in its next turn, unless more input comes first. So the socket is polled once more
     /// after the wake-up, and read to its end, where a close would be.
     Checking,
 }
@@ -122,17 +122,17 @@ impl Blocked {
     }
 
     pub fn reply_bytes(&self) -> usize {
-        if let State::Looking(look) = &self.state { look.reply_bytes() } else { 0 }
+        if let State::Fetching(fetch) = &self.state { fetch.reply_bytes() } else { 0 }
     }
 
     /// When it must have been answered, if ever.
     fn last_moment(&self) -> Option<Time> {
-        let has_taken_for_good = matches!(&self.state, State::Looking(look)
-            if self.is_write && look.has_found() && !put_back::is_pop(&self.command));
+        let has_taken_for_good = matches!(&self.state, State::Fetching(fetch)
+            if self.is_write && fetch.has_found() && !put_back::is_pop(&self.command));
         let limit = self.client_limit().filter(|_| self.follows_write || has_taken_for_good);
-        let first_look = self.first_look_due.filter(|_| has_taken_for_good && !self.has_waited);
+        let first_fetch = self.first_fetch_due.filter(|_| has_taken_for_good && !self.has_waited);
         let passed_over = self.until.filter(|_| self.is_passed_over).map(|at| at + PASSED_OVERRUN);
-        [limit, first_look, passed_over, self.stops_at].into_iter().flatten().min()
+        [limit, first_fetch, passed_over, self.stops_at].into_iter().flatten().min()
     }
 
     /// Soon after this, its client may give up and send it again.
@@ -153,7 +153,7 @@ impl Conversation {
         self.block(turn, None, args)?.map_or_else(|| self.data_command(turn, args), Ok)
     }
 
-    /// Takes a command that may wait. Gives `None` for one that goes the usual way, as a token's look does.
+    /// Takes a command that may wait. Gives `None` for one that goes the usual way, as a token's fetch does.
     #[cold]
     pub fn block(
         &mut self,
@@ -189,7 +189,7 @@ impl Conversation {
             token: token.map(hold),
             until,
             due: Some(turn.deadline.min(self.last_moment(turn, true))),
-            first_look_due: None,
+            first_fetch_due: None,
             has_new_input: false,
             is_passed_over: false,
             stops_at: None,
@@ -206,13 +206,13 @@ impl Conversation {
 
     /// Takes the blocked command as far as it can go. Returns whether it needs the next turn too.
     #[cold]
-    pub fn tend_blocked(&mut self, turn: &mut Turn, client: Presence) -> bool {
+    pub fn run_blocked(&mut self, turn: &mut Turn, client: Presence) -> bool {
         let progress = self.advance_blocked(turn, client);
         if let Progress::Done = progress {
             let Blocked { head, command, state, .. } = *self.blocked.take().expect("it was there");
-            if let State::Looking(look) = state {
+            if let State::Fetching(fetch) = state {
                 turn.core.withdraw(head.waiter);
-                self.leftovers.add(turn, self.database, command, look);
+                self.leftovers.add(turn, self.database, command, fetch);
             }
             turn.core.remove_waiter(head.waiter);
             self.file_reply(turn);
@@ -231,7 +231,7 @@ impl Conversation {
         let is_ending = is_gone || self.life >= Life::Over || (is_stopping && blocked.has_waited);
         if is_ending && blocked.head.intent != Intent::Withdraw {
             blocked.head.intent = Intent::Withdraw;
-            if let State::Looking(_) | State::LookingWithToken { .. } = blocked.state {
+            if let State::Fetching(_) | State::FetchingWithToken { .. } = blocked.state {
                 turn.core.withdraw(blocked.head.waiter);
             }
         }
@@ -243,18 +243,18 @@ impl Conversation {
         let has_lost_pin = blocked.has_lost_pin(turn);
         let shed = if blocked.token.is_some() { Shed::Token } else { Shed::RepeatedWrite };
         match blocked.state {
-            State::LookingWithToken { .. } if !is_idle => return Progress::Waits,
-            State::LookingWithToken { .. } => {}
+            State::FetchingWithToken { .. } if !is_idle => return Progress::Waits,
+            State::FetchingWithToken { .. } => {}
             // As in Redis, it gets no reply, and nothing behind it runs.
             _ if is_gone => self.end_if(true),
             _ if has_lost_pin => self.refuse(Refusal::LostPin),
-            State::Looking(_) => return self.settle_look(turn),
+            State::Fetching(_) => return self.settle_fetch(turn),
             _ if is_ending && must_answer => self.refuse_shed(turn, shed),
             _ if is_ending => self.end_if(true),
             State::Starting { .. } if is_late && (blocked.has_waited || blocked.is_passed_over) => {
                 self.give_up_blocked()
             }
-            State::Starting { .. } => return self.look(turn),
+            State::Starting { .. } => return self.fetch(turn),
             State::Waiting { until } if now < until && !blocked.is_woken => return Progress::Waits,
             State::Waiting { .. } if is_late => self.give_up_blocked(),
             State::Waiting { .. } => {
@@ -262,7 +262,7 @@ impl Conversation {
                 return Progress::NeedsTurn;
             }
             State::Checking if client == Presence::Unknown => self.refuse_shed(turn, shed),
-            State::Checking => return self.look(turn),
+            State::Checking => return self.fetch(turn),
         }
         Progress::Done
     }
@@ -272,7 +272,7 @@ impl Conversation {
     pub fn blocked_alarm(&self) -> Option<Time> {
         let blocked = self.blocked.as_ref().filter(|_| self.is_idle())?;
         match blocked.state {
-            State::Looking(_) => blocked.last_moment(),
+            State::Fetching(_) => blocked.last_moment(),
             State::Starting { offer_at: at } | State::Waiting { until: at } if !self.is_over() => {
                 Some(at)
             }

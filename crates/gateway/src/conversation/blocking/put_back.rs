@@ -1,4 +1,4 @@
-//! Looks whose command has ended without their reply.
+//! Fetches whose command has ended without their reply.
 //!
 //! A pop's reply may wait for a commit, and its client may time out meanwhile. What it took is then
 //! pushed back where it came from. The push depends on the pop, so it never survives without it. It is
@@ -16,7 +16,7 @@ use tidemark_command::{Command, Database, Keys, Reply, encode_command};
 use tidemark_dpr::Time;
 use tidemark_proto::WaiterId;
 
-use super::look::{Fate, Look, Ran};
+use super::fetch::{Fate, Fetch, Ran};
 use crate::thread::{Purpose, Turn};
 
 /// How often a shard that lacks memory is offered the elements.
@@ -25,8 +25,8 @@ const OFFER_EVERY: Duration = Duration::from_secs(1);
 /// A connection is not finished while it has any.
 #[derive(Default)]
 pub struct Leftovers {
-    looks: Vec<Leftover>,
-    /// How many waits for a look's commit have yet to end.
+    fetches: Vec<Leftover>,
+    /// How many waits for a fetch's commit have yet to end.
     pub(super) watches: usize,
 }
 
@@ -35,7 +35,7 @@ struct Leftover {
     /// The blocking command, and then the push that undoes it.
     command: Vec<u8>,
     /// The latest request for that.
-    look: Look,
+    fetch: Fetch,
     /// Set once the pop is known to have taken something.
     pop: Option<Ran>,
     offer_at: Option<Time>,
@@ -44,7 +44,7 @@ struct Leftover {
 impl Leftovers {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.looks.is_empty() && self.watches == 0
+        self.fetches.is_empty() && self.watches == 0
     }
 
     pub(super) fn add(
@@ -52,24 +52,24 @@ impl Leftovers {
         turn: &mut Turn,
         database: Database,
         command: Vec<u8>,
-        look: Look,
+        fetch: Fetch,
     ) {
-        self.looks.push(Leftover { database, command, look, pop: None, offer_at: None });
+        self.fetches.push(Leftover { database, command, fetch, pop: None, offer_at: None });
         self.tend(turn);
     }
 
-    /// Tells the shard that this look's reply has gone to the client. Nothing depends on the answer.
-    pub(super) fn note_delivery(&mut self, turn: &mut Turn, database: Database, look: &Look) {
-        let Some(command) = look.reply().and_then(|it| delivery_of(database, it)) else { return };
-        let Some(pop) = look.ran() else { return };
+    /// Tells the shard that this fetch's reply has gone to the client. Nothing depends on the answer.
+    pub(super) fn note_delivery(&mut self, turn: &mut Turn, database: Database, fetch: &Fetch) {
+        let Some(command) = fetch.reply().and_then(|it| delivery_of(database, it)) else { return };
+        let Some(pop) = fetch.ran() else { return };
         let deadline = turn.now.time + turn.config.op_timeout;
-        let look = send_after(turn, pop, look, &command, Some(deadline));
-        self.looks.push(Leftover { database, command, look, pop: None, offer_at: None });
+        let fetch = send_after(turn, pop, fetch, &command, Some(deadline));
+        self.fetches.push(Leftover { database, command, fetch, pop: None, offer_at: None });
     }
 
-    pub(super) fn look_of(&mut self, waiter: WaiterId) -> &mut Look {
-        let mut looks = self.looks.iter_mut().map(|it| &mut it.look);
-        looks.find(|look| look.waiter == waiter).expect("a look outlives its request")
+    pub(super) fn fetch_of(&mut self, waiter: WaiterId) -> &mut Fetch {
+        let mut fetches = self.fetches.iter_mut().map(|it| &mut it.fetch);
+        fetches.find(|fetch| fetch.waiter == waiter).expect("a fetch outlives its request")
     }
 
     pub fn end_watch(&mut self) {
@@ -78,36 +78,36 @@ impl Leftovers {
 
     #[cold]
     pub fn tend(&mut self, turn: &mut Turn) {
-        self.looks.retain_mut(|leftover| leftover.advance(turn, &mut self.watches));
+        self.fetches.retain_mut(|leftover| leftover.advance(turn, &mut self.watches));
     }
 
     #[inline]
     pub fn alarm(&self) -> Option<Time> {
-        self.looks.iter().filter_map(|it| it.offer_at).min()
+        self.fetches.iter().filter_map(|it| it.offer_at).min()
     }
 
     #[inline]
     pub fn held_bytes(&self) -> usize {
-        self.looks.iter().map(|it| it.command.len() + it.look.reply_bytes()).sum()
+        self.fetches.iter().map(|it| it.command.len() + it.fetch.reply_bytes()).sum()
     }
 }
 
 impl Leftover {
     /// Returns whether there is more to do.
     fn advance(&mut self, turn: &mut Turn, watches: &mut usize) -> bool {
-        let Some((_, result)) = self.look.outcome.as_deref() else { return true };
+        let Some((_, result)) = self.fetch.outcome.as_deref() else { return true };
         match (self.pop, result) {
-            (None, Ok(answer)) if self.look.has_found() && is_pop(&self.command) => {
+            (None, Ok(answer)) if self.fetch.has_found() && is_pop(&self.command) => {
                 let Some(push) = push_for(self.database, &self.command, &answer.replies) else {
                     return give_up("the reply was malformed");
                 };
-                (self.command, self.pop) = (push, self.look.ran());
+                (self.command, self.pop) = (push, self.fetch.ran());
             }
             (None, _) => return false,
-            (Some(_), Ok(_)) => match self.look.await_commit(turn, watches) {
+            (Some(_), Ok(_)) => match self.fetch.await_commit(turn, watches) {
                 Fate::Open => return true,
                 Fate::Lost => {}
-                Fate::Committed if self.look.has_found() => return false,
+                Fate::Committed if self.fetch.has_found() => return false,
                 Fate::Committed => return give_up("its key no longer takes it"),
                 Fate::Forgotten => return give_up("the cluster was out of reach for too long"),
             },
@@ -121,23 +121,24 @@ impl Leftover {
             (Some(_), Err(failure)) => return give_up(&failure.to_string()),
         }
         let Some(pop) = self.pop else { return false };
-        (self.look, self.offer_at) = (send_after(turn, pop, &self.look, &self.command, None), None);
+        (self.fetch, self.offer_at) =
+            (send_after(turn, pop, &self.fetch, &self.command, None), None);
         true
     }
 }
 
-/// Sends a command that survives only if the pop does, and returns the look that awaits its reply.
+/// Sends a command that survives only if the pop does, and returns the fetch that awaits its reply.
 fn send_after(
     turn: &mut Turn,
     pop: Ran,
-    last: &Look,
+    last: &Fetch,
     commands: &[u8],
     deadline: Option<Time>,
-) -> Look {
-    let &Look { waiter, shard, .. } = last;
+) -> Fetch {
+    let &Fetch { waiter, shard, .. } = last;
     let call = Call { shard, commands, operations: 0, mode: Mode::Plain, deadline };
-    turn.core.submit(turn.now, pop.session(turn.now.time), call, turn.tag(Purpose::Look(waiter)));
-    Look::new(waiter, shard, 0)
+    turn.core.submit(turn.now, pop.session(turn.now.time), call, turn.tag(Purpose::Fetch(waiter)));
+    Fetch::new(waiter, shard, 0)
 }
 
 fn give_up(why: &str) -> bool {

@@ -3,11 +3,11 @@
 //!
 //! Every one of these ports serves every key. A command for another worker's slot is *forwarded*, through
 //! the gateway's client, as on any other port. So a move parts nothing that was sent on one connection.
-//! `admission` has the exceptions, and `senior` says who answers for the whole cluster.
+//! `admission` has the exceptions, and `oldest_master` says who answers for the whole cluster.
 
 pub mod admission;
 mod old_lists;
+mod oldest_master;
 mod random_picks;
 mod recorded_watches;
-mod senior;
 mod topology;

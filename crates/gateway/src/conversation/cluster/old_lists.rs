@@ -1,10 +1,10 @@
-//! Has a client list the slots again, if its list may lack the [senior](super::senior).
+//! Has a client list the slots again, if its list may lack the [oldest master](super::oldest_master).
 //!
-//! That is so only at a junior that was already a master before the senior last became one. redis-py may keep
+//! That is so only at a worker that was a master before the oldest master last became one. redis-py may keep
 //! such a list for ever, since it reconnects to a restarted worker without listing the slots. It does list them
 //! after `CLUSTERDOWN`, and then asks again by itself. So a connection gets that before its first empty answer.
 //!
-//! One such error from each junior would be more than the client retries. So every gateway tells one worker
+//! One such error from each of those would be more than the client retries. So every gateway tells one worker
 //! who has listed the slots, and a client that has just done so is spared.
 
 use std::time::Duration;
@@ -22,7 +22,7 @@ const RECENT: Duration = HANDOVER_SPAN;
 #[derive(Default)]
 pub struct ListCheck {
     /// The one that its client is taken to know.
-    senior: Option<WorkerId>,
+    oldest: Option<WorkerId>,
     question: Option<u64>,
 }
 
@@ -39,21 +39,21 @@ impl Conversation {
         }
     }
 
-    /// What becomes of a command that this junior may not answer as if it were empty.
+    /// What becomes of a command that this master may not answer as if it were empty.
     pub(super) fn check_list(&mut self, turn: &mut Turn) -> Start<()> {
-        let (lister, senior) = (self.as_lister(), turn.view().senior_master());
+        let (lister, oldest) = (self.as_lister(), turn.view().oldest_master());
         let (Some(lister), Some(client), Some(home)) =
             (lister, &mut self.cluster_client, turn.home)
         else {
             return Ok(());
         };
         let check = &mut client.list_check;
-        if check.senior == Some(senior) || !turn.view().masters.predates_senior(home.worker) {
+        if check.oldest == Some(oldest) || !turn.view().masters.predates_oldest(home.worker) {
             return Ok(());
         }
         let age = turn.core.poll_listing_age(lister, &mut check.question);
         Wait::Briefly.when(age.is_none() && !turn.is_overdue)?;
-        *check = ListCheck { senior: Some(senior), question: None };
+        *check = ListCheck { oldest: Some(oldest), question: None };
         if age.is_none_or(|age| age > RECENT) { Err(Refusal::OldList.into()) } else { Ok(()) }
     }
 }

@@ -109,9 +109,9 @@ fn write_shards(reply: &mut Writer, masters: &BTreeMap<WorkerId, Master>) {
     }
 }
 
-/// GLIDE scans a master again if this has changed meanwhile, as it must if that has become the senior.
+/// GLIDE scans a master again if this has changed meanwhile, as it must if that has become the oldest master.
 fn epoch_of(view: &View, worker: Option<WorkerId>) -> u8 {
-    1 + u8::from(worker == Some(view.senior_master()))
+    1 + u8::from(worker == Some(view.oldest_master()))
 }
 
 fn nodes(view: &View, masters: &BTreeMap<WorkerId, Master>, me: Option<WorkerId>) -> String {
@@ -127,11 +127,11 @@ fn nodes(view: &View, masters: &BTreeMap<WorkerId, Master>, me: Option<WorkerId>
     text
 }
 
-/// Tools expect a line for the node that they ask. A seed answers for the whole cluster, as the senior
+/// Tools expect a line for the node that they ask. A seed answers for the whole cluster, as the oldest master
 /// does, so it calls itself that one's replica. Clients then do not add the two up.
 fn seed(view: &View, address: SocketAddr) -> String {
-    let (address, senior) = (Address(address), view.senior_master());
-    let (master, epoch) = (id_of(view, senior), epoch_of(view, Some(senior)));
+    let (address, oldest) = (Address(address), view.oldest_master());
+    let (master, epoch) = (id_of(view, oldest), epoch_of(view, Some(oldest)));
     format!("{SEED_ID} {address}@0 myself,slave {master} 0 0 {epoch} connected\n")
 }
 
@@ -149,7 +149,7 @@ fn info(
     let failed: usize = out.map(|shard| slots_of(view, shard).count()).sum();
     let ok = assigned.saturating_sub(failed);
     let state = if assigned == SLOTS && !is_lost { "ok" } else { "fail" };
-    let (highest, epoch) = (epoch_of(view, Some(view.senior_master())), epoch_of(view, me));
+    let (highest, epoch) = (epoch_of(view, Some(view.oldest_master())), epoch_of(view, me));
     let (known, size) = (masters.len(), masters.values().filter(|it| !it.slots.is_empty()).count());
     format!(
         "cluster_state:{state}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{ok}\r\n\

@@ -1,7 +1,7 @@
 //! One attempt by a blocking command to take something.
 //!
-//! With a token, a look is an ordinary token call, and its receipt makes it safe to repeat. Without one,
-//! the reply may be the only copy of what was popped. So the gateway's client pursues such a look until
+//! With a token, a fetch is an ordinary token call, and its receipt makes it safe to repeat. Without one,
+//! the reply may be the only copy of what was popped. So the gateway's client pursues such a fetch until
 //! it knows whether it ran, and the reply is held until it is committed or rolled back.
 
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tidemark_dpr::{RanAt, Session, ShardId, Time, Version, WorldLine};
 use tidemark_proto::{Intent, Pinned, WaiterId};
 
 use super::{
-    Blocked, HeldToken, LAST_LOOK_EVERY, LOOK_EVERY, MAX_OVERRUN, Progress, State, put_back,
+    Blocked, FETCH_EVERY, HeldToken, LAST_FETCH_EVERY, MAX_OVERRUN, Progress, State, put_back,
 };
 use crate::command::{NotStarted, Port, Refusal, Start, Wait, encode};
 use crate::conversation::Conversation;
@@ -24,7 +24,7 @@ use crate::conversation::dispatch::Step;
 use crate::queue::session_after;
 use crate::thread::{Demand, Purpose, Turn};
 
-/// How soon a look that needs a newer view, or room, is offered again: at first, and in an outage.
+/// How soon a fetch that needs a newer view, or room, is offered again: at first, and in an outage.
 const OFFER_EVERY: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
 
 /// Where an operation ran.
@@ -61,7 +61,7 @@ impl Ran {
 }
 
 /// A request without a token, from when it is sent until nobody needs its result.
-pub struct Look {
+pub struct Fetch {
     pub waiter: WaiterId,
     pub shard: ShardId,
     reserved_bytes: usize,
@@ -70,9 +70,9 @@ pub struct Look {
     watched_until: Time,
 }
 
-impl Look {
-    pub fn new(waiter: WaiterId, shard: ShardId, reserved_bytes: usize) -> Look {
-        Look { waiter, shard, reserved_bytes, outcome: None, watched_until: Time(0) }
+impl Fetch {
+    pub fn new(waiter: WaiterId, shard: ShardId, reserved_bytes: usize) -> Fetch {
+        Fetch { waiter, shard, reserved_bytes, outcome: None, watched_until: Time(0) }
     }
 
     pub fn reply(&self) -> Option<&[u8]> {
@@ -99,7 +99,7 @@ impl Look {
         let (fate, now) = (ran.fate(turn), turn.now.time);
         if fate == Fate::Open && self.watched_until <= now {
             (self.watched_until, *watches) = (now + turn.config.op_timeout, *watches + 1);
-            let tag = turn.tag(Purpose::LookCommit);
+            let tag = turn.tag(Purpose::FetchCommit);
             turn.core.wait_committed(turn.now, ran.session(now), Some(self.watched_until), tag);
         }
         fate
@@ -107,27 +107,27 @@ impl Look {
 }
 
 impl Blocked {
-    /// The look has found nothing, and `body` is what the shard said.
+    /// The fetch has found nothing, and `body` is what the shard said.
     fn wait(&mut self, now: Time, (worldline, shard): (WorldLine, ShardId), body: &[u8]) {
         if let Some(Pinned { command, last_change }) = Pinned::decode(body) {
             self.command = command.to_vec();
             let at = RanAt::new(shard, last_change);
             self.pinned_at = (at.version != Version(0)).then_some(Ran { worldline, at });
         }
-        self.look_again(match self.until {
-            _ if self.head.intent == Intent::Finish => now + LAST_LOOK_EVERY,
-            Some(until) => until.min(now + LOOK_EVERY),
-            None => now + LOOK_EVERY,
+        self.fetch_again(match self.until {
+            _ if self.head.intent == Intent::Finish => now + LAST_FETCH_EVERY,
+            Some(until) => until.min(now + FETCH_EVERY),
+            None => now + FETCH_EVERY,
         });
     }
 
-    fn look_again(&mut self, until: Time) {
+    fn fetch_again(&mut self, until: Time) {
         (self.state, self.has_waited) = (State::Waiting { until }, true);
     }
 }
 
 impl Conversation {
-    pub(super) fn look(&mut self, turn: &mut Turn) -> Progress {
+    pub(super) fn fetch(&mut self, turn: &mut Turn) -> Progress {
         let (now, blocked) = (turn.now.time, self.blocked.as_mut().expect("the caller checked"));
         if blocked.until.is_some_and(|until| until <= now) {
             blocked.head.intent = Intent::Finish;
@@ -145,11 +145,11 @@ impl Conversation {
                 Some(HeldToken { is_retry, text, .. }) => {
                     self.start_token_call(turn, *is_retry, text, &args)
                 }
-                None => self.send_look(turn, &args),
+                None => self.send_fetch(turn, &args),
             });
         let blocked = self.blocked.as_mut().expect("it is still there");
         match outcome {
-            Ok(_) if token.is_some() => blocked.state = State::LookingWithToken { due },
+            Ok(_) if token.is_some() => blocked.state = State::FetchingWithToken { due },
             Ok(_) => {}
             Err(NotStarted::Waits(_)) => {
                 blocked.has_waited |= blocked.due.is_none_or(|due| due <= now);
@@ -157,15 +157,15 @@ impl Conversation {
                 blocked.state = State::Starting { offer_at };
             }
             Err(NotStarted::Refused(refusal)) => {
-                self.refuse(self.of_last_look(refusal));
+                self.refuse(self.of_last_fetch(refusal));
                 return Progress::Done;
             }
         }
         Progress::Waits
     }
 
-    /// The connection keeps its session as it was, in case the look is rolled back before its reply.
-    fn send_look(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Start<Step> {
+    /// The connection keeps its session as it was, in case the fetch is rolled back before its reply.
+    fn send_fetch(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Start<Step> {
         let &Blocked { head, is_write, reply_bytes, .. } =
             self.blocked.as_deref().expect("the caller checked");
         let mut command = Vec::new();
@@ -207,7 +207,7 @@ impl Conversation {
             mode: if is_durable && !is_write { Mode::Read } else { Mode::Plain },
             deadline: Some(turn.deadline),
         };
-        let tag = turn.tag(Purpose::Look(head.waiter));
+        let tag = turn.tag(Purpose::Fetch(head.waiter));
         turn.core.submit_within(turn.now, session, call, grant.limit, tag);
         if is_durable || (self.port == Port::Session && self.client.may_resend()) {
             turn.core.note_withheld();
@@ -215,14 +215,14 @@ impl Conversation {
         if is_durable && is_write {
             turn.core.expect_wait(shard);
         }
-        let look = Look::new(head.waiter, shard, grant.reserved_bytes);
-        self.blocked.as_mut().expect("it is still there").state = State::Looking(look);
+        let fetch = Fetch::new(head.waiter, shard, grant.reserved_bytes);
+        self.blocked.as_mut().expect("it is still there").state = State::Fetching(fetch);
         Ok(Step::Taken)
     }
 
     /// Only takes note, since the client may be found to have left before the connection's turn.
     #[cold]
-    pub fn complete_look(
+    pub fn complete_fetch(
         &mut self,
         now: Time,
         waiter: WaiterId,
@@ -239,62 +239,62 @@ impl Conversation {
             && blocked.head.waiter == waiter
         {
             let due = blocked.due.filter(|&due| now < due);
-            blocked.first_look_due = due.map(|due| due.max(now + MAX_OVERRUN));
+            blocked.first_fetch_due = due.map(|due| due.max(now + MAX_OVERRUN));
         }
-        let look = match self.blocked.as_deref_mut().map(|blocked| &mut blocked.state) {
-            Some(State::Looking(look)) if look.waiter == waiter => look,
-            _ => self.leftovers.look_of(waiter),
+        let fetch = match self.blocked.as_deref_mut().map(|blocked| &mut blocked.state) {
+            Some(State::Fetching(fetch)) if fetch.waiter == waiter => fetch,
+            _ => self.leftovers.fetch_of(waiter),
         };
-        look.outcome = Some(Box::new((session, result)));
+        fetch.outcome = Some(Box::new((session, result)));
     }
 
-    /// Answers the command if its look allows that, or its time is up.
-    pub(super) fn settle_look(&mut self, turn: &mut Turn) -> Progress {
+    /// Answers the command if its fetch allows that, or its time is up.
+    pub(super) fn settle_fetch(&mut self, turn: &mut Turn) -> Progress {
         let (now, blocked) = (turn.now.time, self.blocked.as_mut().expect("the caller checked"));
         let is_late = blocked.last_moment().is_some_and(|at| at <= now);
-        let State::Looking(look) = &mut blocked.state else { unreachable!("the caller checked") };
+        let State::Fetching(fetch) = &mut blocked.state else { unreachable!("the caller checked") };
         let awaits_commit = match self.port {
             Port::Durable => !planted("answer before the commit"),
             Port::Session => self.client.may_resend(),
             // A reply that is already known to be lost is not given.
-            Port::Fast => look.ran().is_some_and(|ran| ran.fate(turn) != Fate::Open),
+            Port::Fast => fetch.ran().is_some_and(|ran| ran.fate(turn) != Fate::Open),
         };
-        let fate = match look.outcome {
+        let fate = match fetch.outcome {
             None => Fate::Open,
-            Some(_) if awaits_commit => look.await_commit(turn, &mut self.leftovers.watches),
+            Some(_) if awaits_commit => fetch.await_commit(turn, &mut self.leftovers.watches),
             Some(_) => Fate::Committed,
         };
         if fate == Fate::Committed && put_back::is_pop(&blocked.command) {
-            self.leftovers.note_delivery(turn, self.database, look);
+            self.leftovers.note_delivery(turn, self.database, fetch);
         }
-        let Some(outcome) = look.outcome.take_if(|_| fate != Fate::Open) else {
+        let Some(outcome) = fetch.outcome.take_if(|_| fate != Fate::Open) else {
             if !is_late {
                 return Progress::Waits;
             }
             self.give_up_blocked();
             return Progress::Done;
         };
-        let ((session, result), shard) = (*outcome, look.shard);
+        let ((session, result), shard) = (*outcome, fetch.shard);
         blocked.state = State::Starting { offer_at: now };
         match result {
-            Ok(_) if fate == Fate::Lost => blocked.look_again(now),
+            Ok(_) if fate == Fate::Lost => blocked.fetch_again(now),
             Err(Failure::Blocked(body)) => blocked.wait(now, (session.worldline(), shard), &body),
             Err(Failure::TooLong(request)) => blocked.reply_bytes = request.reply_bytes(),
-            Err(Failure::NotRun) => blocked.look_again(now),
-            Err(Failure::InDoubt) if !blocked.is_write => blocked.look_again(now),
+            Err(Failure::NotRun) => blocked.fetch_again(now),
+            Err(Failure::InDoubt) if !blocked.is_write => blocked.fetch_again(now),
             result => {
                 let result = if fate == Fate::Forgotten { Err(Failure::InDoubt) } else { result };
-                self.answer_look(turn, session, result);
+                self.answer_fetch(turn, session, result);
                 return Progress::Done;
             }
         }
         Progress::NeedsTurn
     }
 
-    fn answer_look(&mut self, turn: &Turn, mut session: Session, result: Result<Answer, Failure>) {
+    fn answer_fetch(&mut self, turn: &Turn, mut session: Session, result: Result<Answer, Failure>) {
         let Answer { replies, .. } = match result {
             Ok(answer) => answer,
-            Err(failure) => return self.fail_look(failure),
+            Err(failure) => return self.fail_fetch(failure),
         };
         if self.port == Port::Session {
             session.catch_up(&turn.view().frontier);
@@ -303,7 +303,7 @@ impl Conversation {
         self.relay(&replies, 1);
     }
 
-    fn fail_look(&mut self, failure: Failure) {
+    fn fail_fetch(&mut self, failure: Failure) {
         let blocked = self.blocked.as_ref().expect("the caller checked");
         if self.port == Port::Session && blocked.token.is_none() {
             self.fail_data(failure, 1, blocked.is_write);
@@ -316,22 +316,22 @@ impl Conversation {
     pub(super) fn give_up_blocked(&mut self) {
         let blocked = self.blocked.as_ref().expect("the caller checked");
         if blocked.is_passed_over && !blocked.follows_write {
-            let may_have_run = matches!(blocked.state, State::Looking(_));
-            self.fail_look(if may_have_run { Failure::InDoubt } else { Failure::NotRun });
+            let may_have_run = matches!(blocked.state, State::Fetching(_));
+            self.fail_fetch(if may_have_run { Failure::InDoubt } else { Failure::NotRun });
         } else if !blocked.follows_write
             && (!blocked.is_write || put_back::is_pop(&blocked.command))
         {
             self.end_if(true);
         } else if blocked.is_write || blocked.token.is_some() {
-            self.fail_look(Failure::InDoubt);
+            self.fail_fetch(Failure::InDoubt);
         } else {
-            self.fail_look(Failure::NotRun);
+            self.fail_fetch(Failure::NotRun);
         }
     }
 
-    /// What a command is told if its latest look, if any, was refused. Most refusals speak only for that one.
+    /// What a command is told if its latest fetch, if any, was refused. Most refusals speak only for that one.
     #[cold]
-    pub fn of_last_look(&self, refusal: Refusal) -> Refusal {
+    pub fn of_last_fetch(&self, refusal: Refusal) -> Refusal {
         match refusal {
             _ if !self.blocked.as_ref().is_some_and(|it| it.may_have_written) => refusal,
             // No attempt survives these.
@@ -342,9 +342,9 @@ impl Conversation {
         }
     }
 
-    /// Whether a token call was a look that has come to nothing, so that the command goes on.
+    /// Whether a token call was a fetch that has come to nothing, so that the command goes on.
     #[cold]
-    pub fn outlasts_token_look(
+    pub fn outlasts_token_fetch(
         &mut self,
         turn: &Turn,
         asked: (WorldLine, ShardId),
@@ -352,15 +352,15 @@ impl Conversation {
     ) -> bool {
         let (now, blocked) = (turn.now.time, self.blocked.as_mut().expect("the caller checked"));
         // A shard that doubts the token says so at once, and only the client may answer that with a retry.
-        let has_timed_out = matches!(blocked.state, State::LookingWithToken { due } if due <= now);
+        let has_timed_out = matches!(blocked.state, State::FetchingWithToken { due } if due <= now);
         match result {
             Err(Failure::Blocked(body)) => blocked.wait(now, asked, body),
-            Err(Failure::NotRun) => blocked.look_again(now),
+            Err(Failure::NotRun) => blocked.fetch_again(now),
             Err(Failure::InDoubt) if has_timed_out => {
                 blocked.may_have_written |= blocked.is_write;
-                blocked.look_again(now);
+                blocked.fetch_again(now);
             }
-            Ok(_) if blocked.has_lost_pin(turn) => blocked.look_again(now),
+            Ok(_) if blocked.has_lost_pin(turn) => blocked.fetch_again(now),
             _ => return false,
         }
         true

@@ -156,7 +156,7 @@ fn no_write_outlasts_the_last_sign_of_its_client_by_more_than_a_timeout() {
 }
 
 #[test]
-fn a_client_that_was_only_out_of_reach_is_patient_again() {
+fn a_client_that_was_only_out_of_reach_is_untimed_again() {
     let (mut rig, id) = queue_in_an_outage(Port::Durable);
     wait(&mut rig, 20, silent);
     assert_eq!(rig.hear_codes(id), "-INDOUBT -INDOUBT");
