@@ -39,6 +39,21 @@ The changelog's lists of fixes and of earlier releases' features were dropped. T
 
 **Checks.** A script compared the old and new pages' quoted names and sizes, and looked for each quoted setting, flag, metric, alert and message in the source. Three programs read `docs/commands.md`, and get the same 187 or 209 names from its new lists.
 
+## A second reading
+
+Someone who did not write it compared each page with its text at 8998c96e, and the changelog with each change to the contract. No upgrade step was missing whole, but shortening had dropped conditions:
+
+| Where | What had gone |
+| --- | --- |
+| Promises that read as stronger | A failed machine spares the others only with mirrors on. BullMQ waits out a fault only while its client is there. A lost token leaves a trade unfinished too. An earlier release's chain that had run no step is refused. Our libraries must keep to simple steps too |
+| Promises that read as weaker | `RETRY` runs once however late another attempt is. `CONFLICT` changes nothing. A rolling upgrade costs no rollback. One session's tokens, and one shard's plain commands, keep their order |
+| Advice that prevents a loss | Await a debit on the durable port. Never send `SESSION BEGIN` from a hook. Rewind `--without` only if there is no newer store. With no password, anyone can skip logging in. Add `-function` to users of `@write` |
+
+Those are back, and some forty sentences that a newcomer could not follow were reworded. That costs about 500 words, so the manual has about 33,700.
+A search for sentences that share most of their rare words found only definitions, one example and short advice twice, each where a reader needs it. So nothing large was cut, and the aim is still missed.
+
+The patterns of the three programs that read `docs/commands.md` give, old on the old text and new on the new, the same names and kinds. The others that read the manual use the tutorial, the cookbook and the README's known issues, and still find what they need.
+
 ## Redis's own tests
 
 `docs/commands.md` had this table, which describes one run and not the present. It was measured on a development build of 0.2.0, on a busy machine, against database 9 on the fast port, ignoring encodings.
