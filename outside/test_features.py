@@ -91,6 +91,12 @@ class DoctoredHistories(unittest.TestCase):
         self.values[ANN]["gold"] = str(OPENING - 4)
         self.breaks("P74")
 
+    def test_a_repeat_that_gets_another_outcome(self) -> None:
+        self.calls["trade"].outcomes = [[17, 19, 23, 21, 1, 1]] * 2
+        self.breaks()
+        self.calls["trade"].outcomes[1] = [14, 18, 26, 22, 2, 2]
+        self.breaks("P74")
+
     def test_a_credit_that_is_seen_before_its_debit(self) -> None:
         self.calls["credits"].reply = "6"
         self.breaks("P75")

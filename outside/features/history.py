@@ -32,6 +32,8 @@ class Call:
     reply: Any = None
     # The length of each list after its push, by the reply.
     ranks: tuple[int, ...] = ()
+    # For a `CHAIN ONCE`, what each attempt got, unless it was told to send again.
+    outcomes: list[Any] = field(default_factory=list)
     fate: Fate = Fate.OPEN
     final_at: float = math.inf
     # An error that the contract does not allow here.

@@ -41,7 +41,7 @@ class Judge:
 
     def violations(self) -> list[tuple[str, str]]:
         rules = [self.errors, self.pushes, self.strays, self.balances, self.credits, self.scripts, self.watches, self.queues]
-        rules += [self.streams, self.messages, self.pipelines, self.prefixes, self.rights, self.mirrors, self.zones]
+        rules += [self.repeats, self.streams, self.messages, self.pipelines, self.prefixes, self.rights, self.mirrors, self.zones]
         return [violation for rule in rules for violation in rule()]
 
     def calls(self, kind: str, fate: Fate | None = None) -> list[Call]:
@@ -88,6 +88,11 @@ class Judge:
             for good, amount in goods.items() if account[1].endswith("account") else ():
                 if not 0 <= int(amount) == OPENING + change[account, good]:
                     yield "P74", f"{account} has {amount} {good}, and the chains that survive leave {OPENING + change[account, good]}"
+
+    def repeats(self) -> Violations:
+        for call in self.calls("chain"):
+            if any(outcome != call.outcomes[0] for outcome in call.outcomes):
+                yield "P74", f"{call.name} had the outcomes {call.outcomes}"
 
     def credits(self) -> Violations:
         for debits in self.calls("gauge", Fate.FINAL):

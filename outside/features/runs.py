@@ -15,6 +15,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from typing import Any
 
 from cluster import Cluster, Etcd, drop, kill, send_signal, sh, until
@@ -39,7 +40,8 @@ SERVING_S = 30
 class Faults:
     def __init__(self, fleet: Fleet, history: History, seed: str) -> None:
         self.fleet, self.history, self.dice = fleet, history, random.Random(seed)
-        self.backups: list[tuple[float, str]] = []
+        # A time by which each has all that was committed, and the arguments that restore it.
+        self.backups: list[tuple[float, list[str]]] = []
 
     def play(self, *faults: Callable[[], None]) -> None:
         for fault in self.dice.sample(faults, len(faults)):
@@ -83,8 +85,21 @@ class Faults:
 
     def back_up(self) -> None:
         self.fleet.wait_healthy()
-        self.backups.append((time.monotonic(), f"{self.fleet.root}/backup-{len(self.backups)}"))
-        self.fleet.run("backup", self.backups[-1][1])
+        self.backups.append((time.monotonic(), [directory := f"{self.fleet.root}/backup-{len(self.backups)}"]))
+        self.fleet.run("backup", directory)
+
+    def note_moment(self) -> None:
+        """Notes a cut of the archive, to be restored. It is the second one after now, since a cut is timed only after its commit."""
+
+        def wait_for_cut(after: datetime) -> str:
+            def newest() -> str:
+                return str(self.fleet.wait_healthy(2 * SERVING_S)["archive"]["time"])
+
+            until(lambda: datetime.fromisoformat(newest()) > after, 2 * SERVING_S, "a new cut of the archive")
+            return newest()
+
+        began, first = time.monotonic(), wait_for_cut(datetime.now(UTC))
+        self.backups.append((began, [self.fleet.settings["archive"], "--at", wait_for_cut(datetime.fromisoformat(first))]))
 
     @contextlib.contextmanager
     def away(self, how: str, nodes: list[int]) -> Iterator[None]:
@@ -172,12 +187,13 @@ def judged(history: History, read: Callable[[], State], path: str) -> list[tuple
     return violations
 
 
-def judged_backup(fleet: Fleet, history: History, began: float, backup: str) -> list[tuple[str, str]]:
-    fresh = Cluster(fleet.binary, f"{backup}-restored", shards=5, workers=2, port=12000)
+def judged_backup(fleet: Fleet, history: History, began: float, backup: list[str]) -> list[tuple[str, str]]:
+    path = f"{fleet.root}/restored-{began:.3f}"
+    fresh = Cluster(fleet.binary, path, shards=5, workers=2, port=12000)
     try:
-        sh(fleet.binary, "restore", backup, "--dir", fresh.start().dir, stdout=sys.stderr, timeout=120)
-        violations = judged(as_of(history, began), lambda: work.read_state(fresh.connect()), f"{backup}.pickle")
-        return [(promise, f"in {backup}: {how}") for promise, how in violations]
+        sh(fleet.binary, "restore", *backup, "--dir", fresh.start().dir, stdout=sys.stderr, timeout=120)
+        violations = judged(as_of(history, began), lambda: work.read_state(fresh.connect()), f"{path}.pickle")
+        return [(promise, f"in {' '.join(backup)}: {how}") for promise, how in violations]
     finally:
         fresh.destroy()
 
@@ -308,6 +324,16 @@ def mirrors_break_no_promise_whatever_fails(cluster: Cluster) -> None:
     with machines(cluster, 3, LONG_LEASE | {"mirrors": True}, workers=2) as fleet, checked(fleet.start(), "mirrors-any") as faults:
         faults.history.has_mirrors = False
         faults.play(*faults.everything())
+
+
+@rule()
+def the_archive_restores_moments_between_any_faults(cluster: Cluster) -> None:
+    os.mkdir(archive := f"{cluster.dir}-archive")
+    fleet = machines(cluster, 3, LONG_LEASE | {"mirrors": True}, workers=2, archive=archive)
+    with fleet, checked(fleet.start(), "archive", ("orders resent",)) as faults:
+        faults.history.has_mirrors = False
+        faults.play(*faults.everything(), *[faults.note_moment] * 5)
+        faults.note_moment()
 
 
 def without_a_zone(cluster: Cluster, name: str, tuning: dict[str, Any]) -> None:

@@ -10,11 +10,11 @@ import time
 from collections.abc import Callable
 
 from fleet import Fleet
-from record import SILENCE
+from record import SILENCE, whole
 from resp import Connection, code
 
 from .clients import Client, Router, TokenClient, Words
-from .history import OPENING, WELL, Fate, History, Place, State, Subscription
+from .history import OPENING, WELL, Call, Fate, History, Place, State, Subscription
 
 DATABASES = (0, 1, 2)
 TAGS = [f"{{f{n}}}" for n in range(12)]
@@ -90,14 +90,35 @@ def pipeline(client: Client) -> None:
         router.forget()
 
 
-def trade(client: Client) -> None:
+def new_trade(client: Client) -> tuple[Call, list[Words]]:
     buyer, seller, *witnesses = client.dice.sample(TAGS, 4)
     gold, swords, steps = client.dice.randint(1, 15), client.dice.randint(1, 15), [f"{tag}steps" for tag in witnesses]
     call = client.new_call("chain", *steps, detail=(buyer, seller, gold, swords))
     debits = ("DEBIT", f"{buyer}gold", gold), ("HDEBIT", f"{seller}bag", "swords", swords)
     credits = ("INCRBY", f"{seller}gold", gold), ("HINCRBY", f"{buyer}bag", "swords", swords)
-    if replies := client.perform(call, f"{buyer}gold", *debits, *credits, *(("RPUSH", key, call.name) for key in steps)):
+    return call, [*debits, *credits, *(("RPUSH", key, call.name) for key in steps)]
+
+
+def trade(client: Client) -> None:
+    call, steps = new_trade(client)
+    if replies := client.perform(call, str(steps[0][1]), *steps):
         call.ranks = tuple(replies[4:])
+
+
+def order(client: Client) -> None:
+    """A trade under a name. It is sent again, through any node, until it has had two outcomes."""
+    call, steps = new_trade(client)
+    key = f"order:{call.name}"
+    while len(call.outcomes) < 2 and not client.stopping.is_set():
+        reply = client.router.exchange(key, [("CHAIN", "ONCE", key, 3600, *whole("CHAIN", steps)[1:])])
+        if reply == SILENCE or code(reply) in ("OOM", "TRYAGAIN", "INDOUBT", "CLUSTERDOWN"):
+            client.counts["orders resent"] += 1
+            time.sleep(0.05)
+            continue
+        call.outcomes.append(reply)
+        if len(call.outcomes) == 1:
+            client.answer(call, reply, is_final=True)
+            call.ranks = tuple(call.reply[4:]) if call.reply else ()
 
 
 def pour(client: Client) -> None:
@@ -251,7 +272,7 @@ def clients(fleet: Fleet, history: History, seed: str) -> tuple[list[Client], li
     dice, made = random.Random(seed), list[Client]()
     places = [(port, database) for port in ("session", "fast", "durable") for database in DATABASES]
     for port, database in [*places, *[("cluster-fast", 0), ("cluster-durable", 0)] * 2]:
-        made.append(Client(f"{port}-{len(made)}", router(port, database), history, [*ON_ANY_PORT, watch, watch]))
+        made.append(Client(f"{port}-{len(made)}", router(port, database), history, [*ON_ANY_PORT, watch, watch, order]))
         made.append(TokenClient(f"token-{port}-{len(made)}", router(port, database), history, ON_ANY_PORT))
     # These never wait, so they have the most to lose.
     for port in ("fast", "cluster-fast") * 3:
