@@ -42,6 +42,22 @@ fn each_node_restarts_in_turn_with_its_new_config_and_nothing_is_lost() {
 }
 
 #[test]
+fn a_second_command_stops_no_node_while_the_first_is_stopping_another() {
+    let (fleet, _nodes) = fleet_of_three();
+    let before = fleet.status();
+    let mut commands = ["restart 1", "restart 2"].map(|it| Running::spawn(fleet.command(it)));
+    let is_whole = |node| children(&before, node).into_iter().all(is_alive);
+    eventually("both nodes to be stopped", || !is_whole(1) && !is_whole(2));
+    let now = fleet.status();
+    let is_back = |node| {
+        let (old, new) = (children(&before, node), children(&now, node));
+        new.len() == old.len() && new.iter().all(|pid| !old.contains(pid))
+    };
+    assert!(is_back(1) || is_back(2), "two nodes are down at once");
+    assert!(commands.iter_mut().all(|it| it.wait_for_exit().success()));
+}
+
+#[test]
 fn no_node_stops_while_another_is_not_ready_but_that_one_may() {
     let (fleet, _nodes) = fleet_of_three();
     let before = fleet.status();

@@ -70,8 +70,8 @@ pub use mark::{
 pub use masters::Masters;
 pub use message::{
     ClientToWorker, CoordinatorToCoordinator, CoordinatorToNode, CoordinatorToOperator, GroupSize,
-    NameDigest, NamedQuestion, NodeToCoordinator, OperatorToCoordinator, Release, TrustedToWorker,
-    WorkerToClient, WorkerToWorker,
+    NameDigest, NamedQuestion, NodeToCoordinator, OperatorToCoordinator, Release, RestartId,
+    TrustedToWorker, WorkerToClient, WorkerToWorker,
 };
 pub use mirror::{
     FromMirror, Hold, Keep, KeptOffer, Mirrored, NewStream, Parts, StopMirror, ToMirror,

@@ -314,6 +314,19 @@ pub enum OperatorToCoordinator {
     GetDispute,
     /// Give up these commits, which a `Dispute` named. It may be repeated, since it covers no others.
     GiveUp(Vec<Point>),
+    /// Asks for the turn to restart this node, or renews it. It is refused while another has the turn.
+    TakeRestartTurn(RestartId, NodeId),
+    EndRestartTurn(RestartId),
+}
+
+/// Drawn at random by each run of `tidemark restart`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartId(pub u64);
+
+impl RestartId {
+    /// How long a turn lasts unless it is renewed. That outlasts a gateway's stop, during which its node
+    /// still seems ready.
+    pub const TURN: Duration = Duration::from_secs(20);
 }
 
 /// A coordinator whose config has another name closes the link, since it may only have taken the address.

@@ -71,6 +71,7 @@ use self::feeds::Feeds;
 use self::histories::History;
 use self::marks::Marks;
 use self::mirrors::Mirrors;
+use self::operator::RestartTurn;
 use self::placement::Placer;
 pub(super) use self::publisher::MAX_HELD_COMMITS;
 use self::publisher::{LeaseRequest, Publisher, announce_fence};
@@ -103,6 +104,7 @@ pub(super) struct Leader {
     space: Space,
     surveys: Surveys,
     history: History,
+    restart_turn: RestartTurn,
     notes: Notes,
 }
 
@@ -133,6 +135,7 @@ impl Leader {
             space: Space::default(),
             surveys: Surveys::default(),
             history: History { lineage, rewound, disputes },
+            restart_turn: RestartTurn::default(),
             notes: Notes::default(),
             cx,
         }
@@ -496,6 +499,10 @@ impl Leader {
             OperatorToCoordinator::SetDraining(node, is_draining) => {
                 outcome = operator::set_draining(&mut self.cx, node, is_draining);
             }
+            OperatorToCoordinator::TakeRestartTurn(id, node) => {
+                outcome = self.restart_turn.take(now, id, node);
+            }
+            OperatorToCoordinator::EndRestartTurn(id) => self.restart_turn.end(id),
             OperatorToCoordinator::Restore(id, step) => {
                 outcome = operator::restore(&mut self.cx, id, step);
             }

@@ -1,7 +1,7 @@
-//! An operator's orders that change the view: a drain, a new archive, and the steps of a restore.
+//! An operator's orders: a drain, the turn to restart a node, a new archive, and the steps of a restore.
 
-use tidemark_dpr::NodeId;
-use tidemark_proto::{ArchiveId, Change, Node, Restore, RestoreId, RestoreStep};
+use tidemark_dpr::{NodeId, Time};
+use tidemark_proto::{ArchiveId, Change, Node, RestartId, Restore, RestoreId, RestoreStep};
 
 use super::context::Context;
 
@@ -14,6 +14,8 @@ pub enum OrderError {
     LastNode(NodeId),
     #[error("the last order for node {0} is not durable yet; `tidemark status` says why")]
     EarlierOrder(NodeId),
+    #[error("another `tidemark restart` has the turn, for node {0}")]
+    OtherRestart(NodeId),
     #[error("another restore has taken this one's place")]
     RestoreReplaced,
     #[error("another kind of restore is unfinished; `tidemark status` says which to run again")]
@@ -42,6 +44,28 @@ pub fn set_draining(cx: &mut Context, id: NodeId, is_draining: bool) -> Result<(
         cx.decide(Change::Node(id, Node { is_draining, ..node.clone() }));
     }
     Ok(())
+}
+
+/// Lets one `tidemark restart` at a time look at the cluster and stop a node.
+#[derive(Default)]
+pub struct RestartTurn(Option<(RestartId, NodeId, Time)>);
+
+impl RestartTurn {
+    pub fn take(&mut self, now: Time, id: RestartId, node: NodeId) -> Result<(), OrderError> {
+        match self.0 {
+            Some((holder, node, until)) if holder != id && now < until => {
+                Err(OrderError::OtherRestart(node))
+            }
+            _ => {
+                self.0 = Some((id, node, now + RestartId::TURN));
+                Ok(())
+            }
+        }
+    }
+
+    pub fn end(&mut self, id: RestartId) {
+        self.0.take_if(|(holder, ..)| *holder == id);
+    }
 }
 
 /// Keeps a restore that is filling the cluster from opening it, since some of what it wrote is lost.
@@ -105,4 +129,22 @@ pub fn restore(cx: &mut Context, id: RestoreId, step: RestoreStep) -> Result<(),
         cx.decide(Change::Restore(next));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restarts_turn_passes_on_only_when_it_is_ended_or_has_run_out() {
+        let (mut turn, start) = (RestartTurn::default(), Time::default());
+        let (first, second, node) = (RestartId(1), RestartId(2), NodeId(0));
+        turn.take(start, first, node).unwrap();
+        turn.end(second);
+        turn.take(start + RestartId::TURN / 2, second, node).unwrap_err();
+        turn.take(start + RestartId::TURN, second, node).unwrap();
+        turn.take(start + RestartId::TURN, first, node).unwrap_err();
+        turn.end(second);
+        turn.take(start + RestartId::TURN, first, node).unwrap();
+    }
 }

@@ -2,14 +2,18 @@
 //!
 //! It also waits for a healthy cluster, since a node that starts while etcd is down, say, may not serve.
 //! That is waived for a node that is not ready itself, whose restart may be the cure.
+//!
+//! The leader gives one command at a time the *turn*. A node is stopped only on a look that was taken
+//! during the turn, and that lasts until the node is seen to have stopped.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tidemark_dpr::{NodeId, WorldLine};
+use tidemark_proto::{OperatorToCoordinator, RestartId};
 
-use super::{Report, is_ready, supervisors};
+use super::{ASK_TIMEOUT, Admin, AdminError, Report, is_ready, supervisors};
 use crate::{Cluster, Process, Role};
 
 /// Each look asks every node, so a larger cluster is asked less often.
@@ -62,18 +66,88 @@ pub fn all_nodes(cluster: &Cluster) -> io::Result<Vec<NodeId>> {
     Ok(nodes)
 }
 
+/// One node's turn, which is given back when it is dropped.
+struct Turn {
+    admin: Admin,
+    id: RestartId,
+    node: NodeId,
+}
+
+impl Turn {
+    fn take(cluster: &Cluster, node: NodeId) -> Result<Turn, AdminError> {
+        let turn = Turn { admin: Admin::new(cluster), id: RestartId(rand::random()), node };
+        turn.renew().map(|()| turn)
+    }
+
+    fn renew(&self) -> Result<(), AdminError> {
+        let order = OperatorToCoordinator::TakeRestartTurn(self.id, self.node);
+        self.admin.ask(&order, ASK_TIMEOUT).map(drop)
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        // If this fails, the turn runs out.
+        let _ = self.admin.ask(&OperatorToCoordinator::EndRestartTurn(self.id), ASK_TIMEOUT);
+    }
+}
+
+/// What a look has found, or else what is in the way.
+type Look<T> = io::Result<Result<T, String>>;
+
+fn look(cluster: &Cluster, obstacle: impl Fn(&Report) -> Option<String>) -> Look<Report> {
+    let report = Report::of_cluster(cluster)?;
+    Ok(obstacle(&report).map_or(Ok(report), Err))
+}
+
+/// A command that has to wait does not hold the turn, so another may restart the node that it waits for.
+fn look_in_turn(cluster: &Cluster, node: NodeId) -> Look<(Report, Option<Turn>)> {
+    let may_stop = || look(cluster, |report| why_not_stop(cluster, report, node));
+    match may_stop()? {
+        // The only node may have no leader to ask.
+        Ok(report) if needed_nodes(cluster, &report).all(|it| it == node) => {
+            return Ok(Ok((report, None)));
+        }
+        Ok(_) => {}
+        Err(why) => return Ok(Err(why)),
+    }
+    let asked_at = Instant::now();
+    let turn = match Turn::take(cluster, node) {
+        Ok(turn) => turn,
+        Err(AdminError::Refused(why)) => return Ok(Err(why)),
+        Err(error) => return Ok(Err(error.to_string())),
+    };
+    Ok(may_stop()?.and_then(|report| match asked_at.elapsed() < RestartId::TURN / 4 {
+        true => Ok((report, Some(turn))),
+        false => Err("the nodes answer too slowly".into()),
+    }))
+}
+
 impl<F: FnMut(Progress)> Restarter<'_, F> {
     /// Returns once the node is ready again.
     pub fn restart(&mut self, node: NodeId) -> Result<(), RestartError> {
         let (cluster, waited) = (self.cluster, self.timeout);
-        let before = self.wait(|report| why_not_stop(cluster, report, node))?;
-        let before = before.map_err(|why| RestartError::NotStopped { node, waited, why })?;
+        let before = self.wait(|| look_in_turn(cluster, node))?;
+        let (before, turn) =
+            before.map_err(|why| RestartError::NotStopped { node, waited, why })?;
         let (mut old, began) = (processes_of(&before, node), Instant::now());
         old.extend(before.missing_processes.iter().filter(|it| it.node == Some(node)).cloned());
         supervisors::order_restart(cluster, node, &old)
             .map_err(|error| RestartError::NotOrdered(node, error))?;
         (self.tell)(Progress::Stopping(node));
-        let after = self.wait(|report| why_not_back(report, node, &old))?;
+        let after = self.wait(|| {
+            look(cluster, |report| {
+                // A new leader learns of the turn from this.
+                if let Some(turn) = turn.as_ref().filter(|_| is_stopping(report, node, &old)) {
+                    let _ = turn.renew();
+                }
+                why_not_back(report, node, &old)
+            })
+        })?;
+        if after.is_err() {
+            // The node may still seem ready, so the turn is left to run out.
+            std::mem::forget(turn);
+        }
         let after = after.map_err(|why| RestartError::NotBack { node, waited, why })?;
         (self.tell)(Progress::Back(node, began.elapsed()));
         match [before, after].map(|report| Some(report.status?.worldline)) {
@@ -83,22 +157,21 @@ impl<F: FnMut(Progress)> Restarter<'_, F> {
     }
 
     pub fn settle(&mut self) -> Result<(), RestartError> {
-        let waited = self.timeout;
-        self.wait(why_not_healthy)?
+        let (cluster, waited) = (self.cluster, self.timeout);
+        self.wait(|| look(cluster, why_not_healthy))?
             .map(drop)
             .map_err(|why| RestartError::NotSettled { waited, why })
     }
 
-    /// Gives the report in which nothing is in the way, or else what last was.
-    fn wait(
-        &mut self,
-        obstacle: impl Fn(&Report) -> Option<String>,
-    ) -> io::Result<Result<Report, String>> {
+    /// Looks until nothing is in the way, or the time is up.
+    fn wait<T>(&mut self, look: impl Fn() -> Look<T>) -> Look<T> {
         let start = Instant::now();
         let (mut explained_at, mut explained) = (start, String::new());
         loop {
-            let report = Report::of_cluster(self.cluster)?;
-            let Some(why) = obstacle(&report) else { return Ok(Ok(report)) };
+            let why = match look()? {
+                Ok(found) => return Ok(Ok(found)),
+                Err(why) => why,
+            };
             if start.elapsed() >= self.timeout {
                 return Ok(Err(why));
             }
@@ -143,11 +216,15 @@ fn why_not_stop(cluster: &Cluster, report: &Report, node: NodeId) -> Option<Stri
     why_not_healthy(report).filter(|_| is_node_ready(report, node))
 }
 
-fn why_not_back(report: &Report, node: NodeId, old: &[Process]) -> Option<String> {
+fn is_stopping(report: &Report, node: NodeId, old: &[Process]) -> bool {
     let is_old = |new: &Process| {
         new.role != Role::Supervisor && old.iter().any(|it| it.incarnation == new.incarnation)
     };
-    if processes_of(report, node).iter().any(is_old) {
+    processes_of(report, node).iter().any(is_old)
+}
+
+fn why_not_back(report: &Report, node: NodeId, old: &[Process]) -> Option<String> {
+    if is_stopping(report, node, old) {
         return Some(format!("node {node} is still stopping"));
     }
     (!is_node_ready(report, node)).then(|| with_problems(not_ready(&[node]), report))
