@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{NodeId, ShardId, Version, WallTime, WorldLine};
+use tidemark_dpr::{Incarnation, NodeId, ShardId, Version, WallTime, WorldLine};
 
 use crate::{
     Member, Mirroring, Phase, Placement, Readings, Settings, ShardState, Stage, WorkerId,
@@ -110,6 +110,8 @@ pub struct WorkerStatus {
     pub worker: WorkerId,
     pub member: Member,
     pub is_up: bool,
+    /// A process that has joined, and waits to take the member's place.
+    pub successor: Option<Incarnation>,
     pub zone: Option<Zone>,
     /// If its machine is slow or keeps pausing, how long that must now be well before it has shards again.
     pub out_for: Option<Duration>,

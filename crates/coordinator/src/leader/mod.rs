@@ -681,7 +681,7 @@ impl Leader {
             marks,
             lost,
             notes: &self.notes,
-            is_rolling_back: self.rollbacks.is_under_way(),
+            rollbacks: &self.rollbacks,
         }
     }
 }

@@ -104,6 +104,8 @@ pub(super) struct Rollbacks {
     failure: Option<Failure>,
     /// When shards were first seen to have failed, until their rollback begins.
     noticed_at: Option<Time>,
+    /// Those that it is put off for, since they may bring work that they answered before a stop.
+    pub late_nodes: BTreeSet<NodeId>,
 }
 
 impl Rollbacks {
@@ -137,12 +139,12 @@ impl Rollbacks {
     ) -> bool {
         let failed = failed_shards(cx, now.time);
         let noticed_at = self.noticed_at.take().unwrap_or(now.time);
+        self.late_nodes.clear();
         let mut failure = match self.failure.take() {
             Some(failure) => failure,
             None if failed.is_empty() => return false,
             None if is_gathering(cx, now.time)
-                || cx.doubts.is_any_awaited()
-                || saved_reports::are_more_awaited(cx, now.time, &failed)
+                || self.waits_for_late_nodes(cx, now.time, &failed)
                 || (now.time - noticed_at < cx.view.settings.lease
                     && may_more_have_failed(cx, now.time, &failed)) =>
             {
@@ -171,6 +173,19 @@ impl Rollbacks {
             self.failure = Some(failure);
         }
         self.failure.is_none()
+    }
+
+    fn waits_for_late_nodes(
+        &mut self,
+        cx: &Context,
+        now: Time,
+        failed: &[(ShardId, &str)],
+    ) -> bool {
+        self.late_nodes = cx.doubts.awaited_nodes();
+        if self.late_nodes.is_empty() {
+            self.late_nodes = saved_reports::awaited_nodes(cx, now, failed);
+        }
+        !self.late_nodes.is_empty()
     }
 }
 

@@ -20,7 +20,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Report, ShardId, Time, Version};
+use tidemark_dpr::{NodeId, Report, ShardId, Time, Version};
 use tidemark_proto::{Join, SavedReports, ShardReport, WorkerId};
 
 use super::context::Context;
@@ -65,8 +65,12 @@ pub(super) fn end_of(cx: &Context, shard: ShardId) -> Option<Version> {
     end.map(|&(.., last)| last)
 }
 
-/// Whether some of the `failed` shards were stopped with no leader, and reports of others may yet come.
-pub(super) fn are_more_awaited(cx: &Context, now: Time, failed: &[(ShardId, &str)]) -> bool {
+/// The nodes whose reports may yet come, if some of the `failed` shards were stopped with no leader.
+pub(super) fn awaited_nodes(
+    cx: &Context,
+    now: Time,
+    failed: &[(ShardId, &str)],
+) -> BTreeSet<NodeId> {
     let is_awaited = |shard: ShardId| {
         let node = cx.placement(shard).owner;
         match saved_for(cx, shard) {
@@ -88,9 +92,14 @@ pub(super) fn are_more_awaited(cx: &Context, now: Time, failed: &[(ShardId, &str
     };
     let is_waiting = now - cx.since < LATE_NODE_TIMEOUT
         && failed.iter().any(|&(shard, _)| end_of(cx, shard).is_some())
-        && cx.in_service().any(|shard| is_awaited(shard) || is_joining(shard))
         && !planted("wait for no node's saved reports");
-    is_waiting.then(|| reached("coordinator: waits for a node's saved reports")).is_some()
+    let shards = is_waiting.then(|| cx.in_service()).into_iter().flatten();
+    let awaited = shards.filter(|&shard| is_awaited(shard) || is_joining(shard));
+    let nodes = BTreeSet::from_iter(awaited.map(|shard| cx.placement(shard).owner));
+    if !nodes.is_empty() {
+        reached("coordinator: waits for a node's saved reports");
+    }
+    nodes
 }
 
 /// Gives the finder the saved reports of the `failed` shards. Returns each such shard's [`Reach`].

@@ -18,12 +18,15 @@ use super::marks::Marks;
 use super::placement::Balance;
 use super::placement::problems::{NOTABLE_STALL, Problems};
 use super::readiness;
+use super::rollback::Rollbacks;
+use super::vouching::LATE_NODE_TIMEOUT;
 use crate::lost::LostOperations;
 
 /// How many shards an answer to `GetHealth` describes.
 const MAX_TROUBLED_SHARDS: usize = 16;
 /// How many workers at their memory limits a status names.
 const MAX_FULL_WORKERS: usize = 16;
+const MAX_LATE_NODES: usize = 8;
 /// How many rollbacks a status describes.
 pub(super) const MAX_ROLLBACKS: usize = 16;
 
@@ -59,7 +62,7 @@ pub(super) struct Reporter<'a> {
     pub marks: &'a Marks,
     pub lost: &'a LostOperations,
     pub notes: &'a Notes,
-    pub is_rolling_back: bool,
+    pub rollbacks: &'a Rollbacks,
 }
 
 impl Reporter<'_> {
@@ -88,6 +91,13 @@ impl Reporter<'_> {
         let layout = &self.cx.announced.layout;
         let mut shards: Vec<_> =
             ShardId::all(layout.shards.len()).map(|shard| self.shard_status(now, shard)).collect();
+        let successors = self.cx.unadmitted().map(|it| (it.worker, it.member.incarnation));
+        let successors = BTreeMap::from_iter(successors);
+        if let Some(wait) = self.wait_for_late_nodes() {
+            for shard in shards.iter_mut().filter(|it| successors.contains_key(&it.worker)) {
+                shard.problem = Some(wait.clone());
+            }
+        }
         if let Some((problem, is_blocking)) = self.marks.problem(self.cx, now) {
             for shard in shards.iter_mut().filter(|it| is_blocking || it.problem.is_none()) {
                 shard.problem = Some(problem.clone());
@@ -122,6 +132,7 @@ impl Reporter<'_> {
             worker,
             member,
             is_up: self.cx.roster.is_up(now, layout, worker),
+            successor: successors.get(&worker).copied(),
             out_for: self.cx.sickness.out_for(now, worker.node),
             zone: self.cx.announced.zones.of(worker.node).cloned(),
             memory: self.cx.memory_of(now, worker),
@@ -136,7 +147,8 @@ impl Reporter<'_> {
         ready.retain(|&node| !self.marks.lacks_vote(self.cx, node));
         readiness::keep_current(&mut ready, &shards);
         ClusterStatus {
-            healthy: !self.is_rolling_back && shards.iter().all(|shard| shard.problem.is_none()),
+            healthy: !self.rollbacks.is_under_way()
+                && shards.iter().all(|shard| shard.problem.is_none()),
             gateway_problems: self.notes.gateways.problems(self.cx, now),
             full_workers: full.collect(),
             worldline: self.cx.announced.frontier.worldline,
@@ -172,6 +184,19 @@ impl Reporter<'_> {
                 .count(),
         };
         latest.map(describe).collect()
+    }
+
+    fn wait_for_late_nodes(&self) -> Option<String> {
+        let nodes = &self.rollbacks.late_nodes;
+        let named = nodes.iter().take(MAX_LATE_NODES).map(|it| format!("node {it}"));
+        let mut named = named.reduce(|all, it| format!("{all}, {it}"))?;
+        if nodes.len() > MAX_LATE_NODES {
+            named += &format!(" and {} more", nodes.len() - MAX_LATE_NODES);
+        }
+        Some(format!(
+            "waiting up to {} s for {named}, which may have saved what it answered before the stop",
+            LATE_NODE_TIMEOUT.as_secs()
+        ))
     }
 
     /// Says so if, with one copy, every node that is not draining has a shard that does not load.

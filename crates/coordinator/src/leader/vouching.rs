@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Incarnation, ShardId, Time};
+use tidemark_dpr::{Incarnation, NodeId, ShardId, Time};
 use tidemark_proto::{Join, WorkerId};
 
 use super::context::Context;
@@ -37,8 +37,8 @@ impl Doubts {
     }
 
     /// A rollback would take their blocks.
-    pub fn is_any_awaited(&self) -> bool {
-        !self.awaited.is_empty()
+    pub fn awaited_nodes(&self) -> BTreeSet<NodeId> {
+        self.awaited.keys().map(|it| it.node).collect()
     }
 
     pub fn handle_rollback(&mut self) {

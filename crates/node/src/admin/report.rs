@@ -294,6 +294,9 @@ fn process_problem(process: &Process, status: Option<&ClusterStatus>) -> Option<
     // Until it has joined, the coordinator may still think well of the one that it replaces.
     let id = worker_id(process)?;
     let known = status?.workers.iter().find(|known| known.worker == id);
+    if known.is_some_and(|it| it.successor == Some(process.incarnation)) {
+        return Some(format!("{name} has started, and waits for the coordinator to admit it"));
+    }
     let has_joined = known.is_some_and(|k| k.is_up && k.member.incarnation == process.incarnation);
     (!has_joined).then(|| format!("{name} is not in touch with the coordinator"))
 }

@@ -53,6 +53,7 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
         uninformed: Vec::new(),
         workers: workers
             .map(|worker| WorkerStatus {
+                successor: None,
                 close_call: Default::default(),
                 memory: None,
                 worker,

@@ -147,6 +147,25 @@ fn nor_does_a_stop_that_no_coordinator_sees_if_each_node_is_soon_back() {
     }
 }
 
+#[test]
+fn the_status_names_the_late_node_and_calls_no_other_down() {
+    for copies in [1, 2] {
+        let world = &mut busy_cluster(0, 5, copies, 1);
+        let coordinator = world.processes().find(|it| it.role == Role::Coordinator);
+        world.kill(coordinator.unwrap().me.pid, true, Duration::from_secs(3600));
+        play(world, 200);
+        stop_all(world, &last_after(0));
+        start_late(world, &last_after(0)[..4]);
+        play(world, 6000);
+        for shard in &status(world).shards {
+            let words = if shard.worker.node.0 == 4 { "is down" } else { "up to 10 s for node 4," };
+            assert!(shard.problem.as_ref().unwrap().contains(words), "{:?}", shard.problem);
+        }
+        let workers = &status(world).workers;
+        assert!(workers.iter().all(|it| it.successor.is_some() == (it.worker.node.0 != 4)));
+    }
+}
+
 /// That disk has every commit, but not the blocks of which the other nodes have saved the reports.
 #[test]
 fn the_only_copy_may_come_back_late_on_a_disk_from_before_the_stop() {
