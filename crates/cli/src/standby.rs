@@ -16,17 +16,27 @@ pub struct PromoteArgs {
 }
 
 pub fn follow(url: &Url, target: &Target) -> anyhow::Result<()> {
-    let (line, mut is_loading) = (ProgressBar::new_spinner(), false);
+    let (line, mut is_following) = (ProgressBar::new_spinner(), false);
     let last = backup::follow(&target.cluster()?, url, |progress| match progress {
         Progress::Loading(done, shards) => {
-            is_loading = true;
+            is_following = false;
             line.set_message(format!("loading {done}/{shards} shards"));
         }
         Progress::Reached(cut) => {
-            if std::mem::take(&mut is_loading) {
+            if !std::mem::replace(&mut is_following, true) {
                 line.suspend(|| println!("following {url} from {cut}"));
             }
             line.set_message(format!("at {cut}"));
+        }
+        Progress::Stalled(cut, waited) => {
+            is_following = false;
+            line.suspend(|| {
+                eprintln!(
+                    "the archive has had no cut for {waited:?}, so the standby stays at {cut}. Its \
+                     source may be down or behind. If that has been rewound or given a new URL, no \
+                     cut will come; follow its new archive"
+                );
+            });
         }
     });
     line.finish_and_clear();

@@ -76,9 +76,10 @@ fn print(report: &Report, out: &mut impl Write) -> io::Result<()> {
     Ok(())
 }
 
+/// It leaves out how many have begun, since that count leaps when a shard is given up.
 fn chains(report: &Report) -> Option<String> {
     let (ChainCounts { begun, failed, unfinished, .. }, oldest_age) = report.chains();
-    let mut line = format!("{begun} chains begun, {unfinished} unfinished");
+    let mut line = format!("{unfinished} unfinished chains");
     if unfinished > 0 {
         line += &format!(" (the oldest for {} ms)", oldest_age.as_millis());
     }

@@ -178,6 +178,17 @@ fn an_undo_whose_config_does_not_name_the_clusters_archive_reopens_nothing() {
 }
 
 #[test]
+fn a_follower_says_when_its_archive_gets_no_more_cuts_and_when_it_does_again() {
+    let mut pair = Pair::start("--workers 1");
+    pair.old.stop();
+    eventually("the warning", || pair.follower.output().contains("has had no cut"));
+    pair.old.start("");
+    eventually("the next cut", || {
+        pair.follower.output().rsplit("has had no cut").next().unwrap().contains("following")
+    });
+}
+
+#[test]
 fn a_restart_on_a_new_url_does_not_hide_the_mark_from_an_undo() {
     let mut pair = Pair::start("--workers 1");
     pair.interrupt_a_switchover();

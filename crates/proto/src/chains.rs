@@ -141,7 +141,8 @@ pub struct ChainClosed {
 /// The chains that have one shard for their home.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainCounts {
-    /// Since the cluster was founded, as is `failed`. A rollback lowers both.
+    /// Since the cluster was founded, as is `failed`. A rollback lowers both. It is the next chain's
+    /// number, so it leaps ahead when the shard is given up.
     pub begun: u64,
     /// Those in which a later command or a pay-back failed on the data.
     pub failed: u64,

@@ -30,6 +30,8 @@ const POLL: Duration = Duration::from_millis(100);
 const NOTE_EVERY: Duration = Duration::from_millis(250);
 /// A follower whose note has not changed for this long is taken for dead. A mistake costs only time.
 const SILENCE: Duration = Duration::from_secs(5);
+/// An archive gets a cut every second, so a follower that has had none for this long says so.
+const STALLED_AFTER: Duration = Duration::from_secs(10);
 
 /// What a follower keeps in one key of its cluster, and deletes before it opens that.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -53,6 +55,9 @@ pub enum Progress {
     /// So many shards of a whole cut, of so many.
     Loading(usize, usize),
     Reached(CutLabel),
+    /// No cut has followed this one for so long. It goes on waiting, since a standby is for the time
+    /// when its source is gone.
+    Stalled(CutLabel, Duration),
 }
 
 /// Makes a cluster that has no keys a standby of the archive at `url`. Returns the last cut, once the
@@ -134,11 +139,13 @@ impl Following<'_> {
         &mut self,
         progress: &mut impl FnMut(Progress),
     ) -> Result<Option<CutLabel>, BackupError> {
+        let mut awaited_since = None;
         loop {
             let cut = self.follower.cut();
             if std::mem::replace(&mut self.notes.note.cut, cut.number) != cut.number {
                 self.notes.written_at = None;
                 progress(Progress::Reached(cut));
+                awaited_since = Some(Instant::now());
             }
             self.notes.renew(self.target).map_err(BackupError::partial)?;
             match self.follower.poll() {
@@ -155,7 +162,12 @@ impl Following<'_> {
                 Ok(Some(Arrival::Promoted { .. })) => {
                     return Err(ArchiveError::PromotedOther.into());
                 }
-                Ok(None) => sleep(POLL),
+                Ok(None) => {
+                    if awaited_since.take_if(|it| it.elapsed() > STALLED_AFTER).is_some() {
+                        progress(Progress::Stalled(cut, STALLED_AFTER));
+                    }
+                    sleep(POLL);
+                }
                 Err(error) => return Err(BackupError::partial(error)),
             }
         }
