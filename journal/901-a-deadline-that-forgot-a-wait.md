@@ -7,7 +7,7 @@ The next leader gives every node ten seconds to bring its saved reports, [as the
 
 **Tests changed.** `await_health` allows its ten seconds once more, but only if a machine is lost for good and the leader is seen to be in that very wait when the first ten are up. No seed or workload changed.
 
-**Left.** Meanwhile `status` says that every worker is down, and does not name the node that is awaited.
+**Left.** Meanwhile `status` says that every worker is down, and does not name the node that is awaited. [It now does](973-three-misleading-reports.md).
 
 ## Read by someone else
 

@@ -33,6 +33,6 @@ The shards were nearly empty, so this leaves out the time to load them. By hand,
 
 ## Left
 
-1. Two commands at once may stop two nodes. Both stops are clean, so that costs time and no data. The leader could hand out the turn.
+1. Two commands at once may stop two nodes. Both stops are clean, so that costs time and no data. The leader now [hands out the turn](972-one-restart-at-a-time.md).
 2. Every look asks every supervisor, and nodes go one at a time. That has not been run on a large cluster, where a zone at a time would be far quicker.
 3. It does not drain a node first.

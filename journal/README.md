@@ -371,6 +371,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 964 | [An independent reading of the on-call work, the Go library and `CHAIN ONCE`](964-a-reading-of-the-on-call-work-and-go.md) |
 | 970 | [Writing the archive](970-writing-the-archive.md) |
 | 971 | [The archive goes on the record](971-the-archive-goes-on-the-record.md) |
+| 972 | [One restart at a time](972-one-restart-at-a-time.md) |
+| 973 | [Three misleading reports](973-three-misleading-reports.md) |
+| 974 | [The archive on S3, under kills](974-the-archive-on-s3-under-kills.md) |
 | 980 | [The archive's format, and reading it](980-reading-the-archive.md) |
 | 992 | [A shorter manual](992-a-shorter-manual.md) |
 
