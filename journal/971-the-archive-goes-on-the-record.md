@@ -25,5 +25,8 @@ The store gets one more named entry, which earlier releases pass over, so its fo
 **Tests.** `a_crash_just_after_the_first_cut_does_not_make_the_cluster_forget_its_archive` and `a_restart_on_a_new_url_does_not_hide_the_mark_from_an_undo` fail on the build before.
 The writer's model now records the claim late, and asserts that nothing is appended sooner. One line that deleted a node's notes has left `a_leader_that_starts_on_a_bare_mount_point_begins_no_second_archive`.
 
+**A third way** was staged by someone who did not write it. The cluster got a new URL while its standby still followed the former one, whose cut numbers were higher. `switchover` took that follower for its own, made the mark, and waited for ever.
+A `promote` then opened the standby from the former URL, without confirmed writes. `switchover` now refuses such a standby before it closes anything, and `promote URL` counts a follower of another URL as none, and loads the last cut itself.
+
 **Left.** A rewind to before the claim forgets it, as it does a closing. A directory that is reached by another link counts as a new URL.
 After a plain `promote`, an old cluster that is started on a new URL or none never sees the mark.

@@ -218,3 +218,22 @@ fn a_cluster_whose_archive_is_lost_in_a_switchover_is_reopened_on_the_operators_
     pair.old.connect().count(SHARDS);
     eventually("a cut", || pair.old.status().0["archive"]["cut"].is_u64());
 }
+
+#[test]
+fn a_standby_of_the_clusters_former_url_is_not_switched_to_and_is_promoted_from_the_url_given() {
+    let mut pair = Pair::start("--workers 1");
+    pair.old.stop();
+    let url = pair.restart_on_a_new_url();
+    pair.old.wait_until_healthy();
+    pair.old.connect().count(SHARDS);
+    let refusal = run(&pair.old, &pair.switchover()).unwrap_err();
+    assert!(refusal.contains(&format!("the standby follows {},", pair.url)), "{refusal}");
+
+    let mut client = pair.old.connect();
+    assert_eq!(client.count(SHARDS), [2; SHARDS]);
+    client.commit();
+    let now = tidemark_archive::Timestamp(tidemark_runtime::Clock::new().now().wall).to_string();
+    eventually("the archive", || pair.old.status().0["archive"]["time"].as_str() > Some(&now));
+    run(&pair.standby, &format!("promote {url}")).unwrap();
+    assert_eq!(pair.standby.connect().counters(SHARDS), [2; SHARDS]);
+}

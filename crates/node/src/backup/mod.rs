@@ -69,6 +69,10 @@ pub enum BackupError {
     NotPromoted(String),
     #[error("the standby follows another cluster's archive")]
     OtherArchive,
+    #[error(
+        "the standby follows {0}, but the cluster's archive is {1}; run `restore --follow` on that"
+    )]
+    OtherUrl(Url, Url),
     #[error("the cluster has no `archive`, so no standby can follow it")]
     NothingToFollow,
     #[error(

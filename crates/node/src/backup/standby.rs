@@ -187,6 +187,8 @@ pub struct Standby<'a> {
     index: Index,
     /// The cluster whose archive it follows.
     pub source: ClusterId,
+    /// Where its follower reads that, if it has left a note.
+    pub followed: Option<Url>,
     /// As the follower's restore, unless the cluster has been promoted and is open.
     follower: Option<Target>,
     own: ClusterId,
@@ -208,17 +210,18 @@ impl<'a> Standby<'a> {
         };
         let index = Index::new(Bucket::open(url)?);
         let (end, own) = (index.end()?, visitor.cluster());
-        if note.is_some_and(|it| it.source != end.cluster) {
+        if note.as_ref().is_some_and(|it| it.source != end.cluster) {
             return Err(BackupError::OtherArchive);
         } else if follower.is_none() && end.body != (Body::Promoted { by: own }) {
             return Err(BackupError::NoStandby);
         }
         require_no_other_mark(&index, own)?;
-        Ok(Standby { cluster, index, source: end.cluster, follower, own })
+        let followed = note.map(|it| it.url);
+        Ok(Standby { cluster, index, source: end.cluster, followed, follower, own })
     }
 
     /// Waits for its follower's next note, and gives the number of the cut that it has applied, or 0.
-    /// `None` if no follower runs.
+    /// `None` if no follower runs, or only one of another URL, which would never meet this index's mark.
     pub fn followed_cut(&mut self) -> Option<u64> {
         let target = self.follower.as_mut()?;
         let (first, began) = (read_note(target).ok()?, Instant::now());
@@ -226,6 +229,7 @@ impl<'a> Standby<'a> {
             sleep(POLL / 4);
             // It fails once the cluster has opened, and the note is absent just before.
             match read_note(target).ok()? {
+                Some(note) if note.url.id() != self.index.bucket().url().id() => return None,
                 Some(note) if Some(&note) != first.as_ref() => return Some(note.cut),
                 _ => {}
             }

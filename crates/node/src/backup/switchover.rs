@@ -44,6 +44,9 @@ pub fn switch_over(
     let id = RestoreId::of_switchover(rand::random());
     if !has_mark(&index)? {
         require_recorded(&mut visitor, url)?;
+        if let Some(other) = standby.followed.take_if(|it| it.id() != url.id()) {
+            return Err(BackupError::OtherUrl(other, url.clone()));
+        }
         match visitor.restore() {
             Some(closed) if closed.id.is_of_switchover() => {}
             Some(_) => return Err(BackupError::Restoring),
