@@ -13,7 +13,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Cut, MirrorStream, NodeId, Position, ShardId};
 use tidemark_proto::{Change, Layout, Node, Placement, View};
 
-use super::{CUT, LAYOUT, STREAMS, entry, read, read_if_any};
+use super::entries::{CUT, LAYOUT, STREAMS, entry, read, read_if_any};
 use crate::{Contents, Swap};
 
 /// So that a swap which deletes those of every part still fits in one of etcd's transactions.

@@ -26,26 +26,25 @@
 
 mod excuses;
 mod lull;
+mod marking;
 mod names;
 mod quorum;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
-use tidemark_proto::{
-    Announced, Answer, Ask, CoordinatorToNode, Edition, Link, Links, Mark, Revision, Run, Show,
-    Stamp, Term, Verdict, View,
-};
+use tidemark_proto::{Answer, Ask, CoordinatorToNode, Edition, Link, Links, Show, Term, Verdict};
 
 pub(super) use self::lull::Lull;
+pub(super) use self::marking::{Marking, in_turn};
 pub(super) use self::names::{DiskNames, Stamps};
 pub(super) use self::quorum::are_enough_to_start;
 use self::quorum::{Standing, Support};
+use self::witness::{Offer, Peer, Vote, Witness};
 use super::Swap;
 use super::members::Alone;
 
@@ -53,8 +52,6 @@ use super::members::Alone;
 pub const MAX_WITNESSES: usize = 9;
 /// The fewest that can do without any one of them.
 pub(super) const ENOUGH_WITNESSES: usize = 3;
-/// One worker answers for its node. If it has not by now, they are all asked.
-const ASK_ALL_AFTER: Duration = Duration::from_millis(50);
 /// A question is repeated this often, so that an idle cluster knows how its witnesses are.
 const SHOW_EVERY: Duration = Duration::from_millis(250);
 /// A witness that has accepted nothing for this long, though it was asked, is overdue.
@@ -63,167 +60,6 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 const PROMPT_WITHIN: Duration = Duration::from_millis(500);
 
 pub(super) type Nodes = BTreeSet<NodeId>;
-
-/// The order in which nodes are made witnesses. Neighbouring ids may share a rack, and so may every
-/// nth, so it steps by the golden ratio, which favours neither.
-pub(super) fn in_turn(nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
-    let mut nodes: Vec<_> = nodes.collect();
-    nodes.sort_by_key(|node| node.0.wrapping_mul(40_503));
-    nodes
-}
-
-/// The part of the record that says which change it is at, and who must have seen that.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Marking {
-    /// It has an entry of its own in the store.
-    #[serde(skip)]
-    pub term: Term,
-    pub mark: Mark,
-    pub witnesses: Nodes,
-    /// The witnesses of the change before, if this one replaced any of them.
-    pub former: Nodes,
-    /// Those of either that may never have had a record, as in a new cluster. If such a node has none,
-    /// its disk is taken to be old, and not empty.
-    pub unmarked: Nodes,
-    /// It has an entry of its own in the store, as do the rest.
-    #[serde(skip)]
-    pub disks: DiskNames,
-    /// The change from which it has had just these witnesses and former ones.
-    #[serde(skip)]
-    pub since: Edition,
-    #[serde(skip)]
-    pub announced: Option<Announced>,
-    /// The nodes that have stopped cleanly, to which a handover may go.
-    #[serde(skip)]
-    pub stopped: Nodes,
-}
-
-impl Marking {
-    /// Of a record that has no mark, because it is new or was written before there were marks.
-    pub fn first(view: &View) -> Marking {
-        let (cluster, highest) = (view.cluster, view.frontier.cut.highest());
-        let staying = view.layout.nodes.iter().filter(|(_, node)| !node.is_draining);
-        let nodes = in_turn(staying.map(|(&id, _)| id)).into_iter();
-        let witnesses = Nodes::from_iter(view.zones.choose_voters(nodes, MAX_WITNESSES));
-        let (term, mark) = (Term::default(), Mark { cluster, highest, ..Mark::default() });
-        Marking {
-            term,
-            mark,
-            unmarked: witnesses.clone(),
-            witnesses,
-            former: Nodes::new(),
-            disks: DiskNames::default(),
-            since: Edition { term, mark },
-            announced: None,
-            stopped: Nodes::new(),
-        }
-    }
-
-    pub fn edition(&self) -> Edition {
-        Edition { term: self.term, mark: self.mark }
-    }
-
-    pub fn audience(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.witnesses.union(&self.former).copied()
-    }
-
-    pub fn groups(&self) -> impl Iterator<Item = &Nodes> {
-        let former = Some(&self.former).filter(|it| !it.is_empty());
-        [&self.witnesses].into_iter().chain(former)
-    }
-}
-
-/// What the run at the end of one link has been asked, and has said.
-#[derive(Default)]
-struct Peer {
-    run: Option<Run>,
-    is_suspect: bool,
-    is_cleared: bool,
-    /// The first round that began after it had promised.
-    promised_by: Option<u64>,
-    /// The round of its latest report, what its node then held, and whether it was then suspect.
-    report: Option<(u64, Option<Edition>, bool)>,
-    /// Its disk's, in that report.
-    stamp: Option<Stamp>,
-    /// The round in which it was last asked for a promise or a report, and when to ask again.
-    asked: Option<u64>,
-    ask_at: Time,
-    /// When it was asked. Each record puts `ask_at` off, but a check may need a newer report.
-    asked_at: Time,
-    asked_to_confirm: u64,
-    /// The last record that it was sent.
-    sent: Option<Arc<Offer>>,
-    /// Its count, but only since this run was cleared.
-    offered: Option<u64>,
-    /// Whether it has yet to answer that. No other is sent meanwhile.
-    is_writing: bool,
-}
-
-impl Peer {
-    fn may_accept(&self) -> bool {
-        self.promised_by.is_some() && (!self.is_suspect || self.is_cleared)
-    }
-}
-
-/// What a node has agreed to.
-#[derive(Default)]
-struct Vote {
-    /// The count of the newest record that it has accepted.
-    accepted: Option<u64>,
-    accepted_at: Time,
-    /// The latest round in which it has confirmed the term.
-    confirmed: u64,
-}
-
-impl Vote {
-    fn note(&mut self, now: Time, round: u64, accepted: Option<u64>) {
-        self.confirmed = self.confirmed.max(round);
-        if accepted.is_some() {
-            (self.accepted, self.accepted_at) = (accepted.max(self.accepted), now);
-        }
-    }
-}
-
-/// What one node has been asked, and has said.
-#[derive(Default)]
-struct Witness {
-    peers: BTreeMap<Link, Peer>,
-    /// With whatever disk, and with one that was on record.
-    any: Vote,
-    on_record: Vote,
-    failure: Option<String>,
-    /// To the worker that was first to accept that record, and the first to confirm that round.
-    writer: Option<Link>,
-    confirmer: Option<Link>,
-    shown: Option<u64>,
-    show_at: Time,
-    /// Since when it has owed an answer, and accepted nothing.
-    owing_since: Option<Time>,
-    unconfirmed_since: Option<Time>,
-}
-
-/// The record that the witnesses are to accept.
-struct Offer {
-    mark: Mark,
-    disks: DiskNames,
-    revision: Revision,
-    /// Each with the count at which it last changed, in that order.
-    entries: Vec<(u64, Arc<str>, Bytes)>,
-}
-
-impl Offer {
-    /// For a link that last carried `sent`, so that the question grows only with what has changed.
-    fn ask_after(&self, sent: Option<&Offer>, cleared: Option<Run>) -> Ask {
-        let pairs = self.entries.iter().zip(sent.into_iter().flat_map(|it| &it.entries));
-        let same = pairs.take_while(|(new, old)| (new.0, &new.1) == (old.0, &old.1)).count();
-        let part = |(changed, name, value): &(u64, Arc<str>, Bytes)| {
-            let is_new = sent.is_none_or(|it| *changed > it.mark.count);
-            (name.to_string(), is_new.then(|| value.clone()))
-        };
-        let entries = self.entries[same..].iter().map(part).collect();
-        Ask::Accept { same, entries, mark: self.mark, revision: self.revision, cleared }
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Witnesses {
@@ -586,73 +422,6 @@ impl Witnesses {
     pub fn retain(&mut self, is_asked: impl Fn(NodeId) -> bool) {
         let needed: Nodes = self.needed_members().collect();
         self.nodes.retain(|node, _| is_asked(*node) || needed.contains(node));
-    }
-}
-
-impl Witness {
-    fn has_reported(&self) -> bool {
-        self.peers.values().any(|peer| peer.report.is_some())
-    }
-
-    /// The usual link, unless it has gone or is late.
-    fn usual(&self, link: Option<Link>, owed_for: Duration) -> Option<Link> {
-        let is_fit = |link: &Link| self.peers.get(link).is_some_and(|peer| !peer.is_suspect);
-        link.filter(|link| owed_for < ASK_ALL_AFTER && is_fit(link))
-    }
-
-    fn ask_to_confirm(&mut self, now: Time, round: u64, send: &mut impl FnMut(Link, Ask)) {
-        if self.any.confirmed >= round {
-            return;
-        }
-        let owed_for = now - *self.unconfirmed_since.get_or_insert(now);
-        let usual = self.usual(self.confirmer, owed_for);
-        for (&link, peer) in &mut self.peers {
-            let is_chosen =
-                !peer.is_suspect && peer.may_accept() && usual.is_none_or(|it| it == link);
-            if is_chosen && std::mem::replace(&mut peer.asked_to_confirm, round) < round {
-                send(link, Ask::Confirm);
-            }
-        }
-    }
-
-    fn ask_to_accept(&mut self, now: Time, offer: &Arc<Offer>, send: &mut impl FnMut(Link, Ask)) {
-        let count = Some(offer.mark.count);
-        let is_due = std::mem::replace(&mut self.shown, count) != count || now >= self.show_at;
-        if is_due {
-            let owed_for = now - *self.owing_since.get_or_insert(now);
-            self.show_at = now + owed_for.clamp(ASK_ALL_AFTER, SHOW_EVERY);
-        }
-        let usual = self.usual(self.writer, now - self.owing_since.unwrap_or(now));
-        for (&link, peer) in self.peers.iter_mut().filter(|(_, it)| it.may_accept()) {
-            // Each suspect accepts one record, so that it can later stand in for the usual worker.
-            let is_chosen = peer.is_suspect || usual.is_none_or(|it| it == link);
-            let is_behind =
-                peer.offered != count && (peer.is_suspect || self.owing_since.is_some());
-            if is_chosen && !peer.is_writing && (is_due || is_behind) {
-                send(link, offer.ask_after(peer.sent.as_deref(), peer.run));
-                (peer.sent, peer.offered, peer.is_writing) = (Some(offer.clone()), count, true);
-                peer.ask_at = now + SHOW_EVERY;
-            }
-        }
-    }
-
-    fn note_confirmed(&mut self, now: Time, link: Link, round: u64, wanted: u64) {
-        if round > self.any.confirmed {
-            self.confirmer = Some(link);
-            self.unconfirmed_since = (round < wanted).then_some(now);
-        }
-    }
-
-    fn note_accepted(&mut self, now: Time, link: Link, count: u64) {
-        if Some(count) > self.any.accepted || self.owing_since.is_some() {
-            self.writer = Some(link);
-        }
-        self.failure = None;
-        if self.any.accepted.max(Some(count)) == self.shown {
-            (self.owing_since, self.show_at) = (None, now + SHOW_EVERY);
-        } else {
-            self.owing_since = Some(now);
-        }
     }
 }
 

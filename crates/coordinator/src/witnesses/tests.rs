@@ -1,5 +1,7 @@
 //! The talk with the witnesses, one answer at a time.
 
+use tidemark_proto::{Run, Stamp};
+
 use super::*;
 use crate::record::Record;
 use crate::standby::tests::config;
