@@ -357,6 +357,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 900 | [A thousand machines](900-a-thousand-machines.md) |
 | 901 | [A deadline that forgot a wait](901-a-deadline-that-forgot-a-wait.md) |
 | 902 | [What followers cost the peak](902-what-followers-cost-the-peak.md) |
+| 903 | [Fifteen minutes on 128 machines](903-fifteen-minutes-on-128-machines.md) |
 | 920 | [Where the main job's time goes, on one machine](920-where-the-main-jobs-time-goes.md) |
 | 921 | [What did not shorten the tail](921-what-did-not-shorten-the-tail.md) |
 | 922 | [The main job in turn with 17b4b48b, with followers](922-the-main-job-with-followers.md) |
