@@ -1,6 +1,6 @@
 """The main job on four `tidemark node`s, one of which is killed and started again in each minute.
 
-The first three also have a member of etcd, which dies and returns with its node.
+The first three also have a member of etcd, which dies and returns with its node. So `etcd` must be on the PATH.
 """
 
 import contextlib
@@ -77,9 +77,10 @@ class Nodes:
     def pids(self) -> list[int]:
         return family_of([process for started in self.running.values() for process in started])
 
-    def is_healthy(self) -> bool:
+    def problems(self) -> list[str]:
         status = subprocess.run([self.binary, "status", "--config", self.config, "--json"], capture_output=True)
-        return bool(status.stdout and json.loads(status.stdout)["healthy"])
+        report = json.loads(status.stdout) if status.stdout else {"healthy": False, "problems": []}
+        return [] if report["healthy"] else report["problems"] or ["not healthy"]
 
 
 def family_of(processes: list[subprocess.Popen[bytes]]) -> list[int]:
@@ -96,7 +97,7 @@ def fail_in_turn(nodes: Nodes, opened_at: float, minute: int) -> str:
         time.sleep(max(0, opened_at + 60 * minute + at_s - time.monotonic()))
         act(node)
     time.sleep(max(0, opened_at + 60 * (minute + 1) - 1 - time.monotonic()))
-    return f"memory_gb {rig.usage(nodes.pids())[1] / 1e9:.1f}{'' if nodes.is_healthy() else ' UNHEALTHY'}"
+    return f"memory_gb {rig.usage(nodes.pids())[1] / 1e9:.1f} {'; '.join(nodes.problems())[:100]}"
 
 
 def summary(ticks: list[Any]) -> str:
@@ -122,7 +123,7 @@ def machine_failures(minutes: int = 15, millions: float = 6) -> None:
         try:
             for node in range(NODES):
                 nodes.start(node)
-            rig.wait_until(nodes.is_healthy, "a healthy cluster")
+            rig.wait_until(lambda: not nodes.problems(), "a healthy cluster")
             flags = os.environ.get("BENCH_FLAGS", "").split()
             report = rig.bench(nodes, rate=millions * rates.MILLION, seconds=60 * minutes, flags=flags, meanwhile=meanwhile)
         finally:
