@@ -58,7 +58,7 @@ def everything():
 
 OTHERS = [
     *(rates.workloads, rates.orders, rates.overload, rates.layout, rates.tls, resp.gateway, resp.gateway_tls),
-    *(resp.tokens, resp.fast_port, resp.durable_port),
+    *(resp.tokens, resp.fast_port, resp.one_request, resp.durable_port),
     *(main_job.main_job, cluster.valkey, cluster.lone_write),
     *(waits.quiet_wait, waits.busy_wait),
     *(recovery.footprint, recovery.redis_footprint, recovery.kill),

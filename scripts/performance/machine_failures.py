@@ -78,8 +78,8 @@ class Nodes:
         return family_of([process for started in self.running.values() for process in started])
 
     def problems(self) -> list[str]:
-        status = subprocess.run([self.binary, "status", "--config", self.config, "--json"], capture_output=True)
-        report = json.loads(status.stdout) if status.stdout else {"healthy": False, "problems": []}
+        status = subprocess.run([self.binary, "status", "--config", self.config, "--json"], check=False, capture_output=True)
+        report: Any = json.loads(status.stdout) if status.stdout else {"healthy": False, "problems": []}
         return [] if report["healthy"] else report["problems"] or ["not healthy"]
 
 

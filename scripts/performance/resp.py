@@ -159,6 +159,19 @@ def fast_port():
         unpipelined("fast", cluster, ANY_KEY, FAST)
 
 
+def one_request(servers: int = 8) -> None:
+    """[SERVERS]  200 and 5,000 cluster connections with one SET each: two copies, and Valkey with a log but no replica"""
+
+    def measure(label: str, cluster: object, *flags: object) -> None:
+        for total in (200, 5000):
+            benchmark(f"{label} c{total}", cluster, "SET", 1, lambda _: CLUSTER_KEY, [*CLUSTER_MODE, *flags], servers, total // servers)
+
+    with rig.tidemark(*rig.shape(2), "--workers", servers) as cluster:
+        measure("plain", cluster, "-h", "127.0.0.10", "-p", rig.PORT + rig.CLUSTER_PORT)
+    with rig.redis(servers, "everysec", "valkey-server") as cluster:
+        measure("valkey", cluster)
+
+
 def reads_beside_writes():
     """A lone client reads keys that nobody writes, while every shard has uncommitted writes."""
     endless = ["-q", "-n", 2_000_000_000, *DURABLE]
