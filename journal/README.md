@@ -1134,4 +1134,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E380 | [A pipeline times out while its writes wait for a copy](bug-E380-a-paced-command-times-out-after-the-faults.md) |
 | B189 | [The page gives false figures in an outage](bug-B189-the-page-in-an-outage.md) |
 | D235 | [No probe tells a load balancer that a node is cut off](bug-D235-no-probe-for-a-cut-off-node.md) |
+| D540 | [A flood on a slow cluster gets little but errors](bug-D540-a-flood-of-slow-commands.md) |
 | D340 | [A full link looks like a dead machine under a short lease](bug-D340-full-link-under-a-short-lease.md) |

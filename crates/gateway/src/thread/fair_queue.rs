@@ -1,7 +1,7 @@
 //! Which connections may start commands, when clients offer more than the cluster can run.
 //!
-//! A thread keeps about [`WINDOW`] commands at the workers. More would not run any sooner. They would
-//! wait there, time out together, and be left in doubt. So past that, connections queue for *shares*,
+//! A thread keeps about [`WINDOW`] commands at the workers, or fewer if those are slow. More would wait
+//! there, time out together, and be left in doubt. So past that, connections queue for *shares*,
 //! and each is read only about one share ahead. The rest stays in the sockets, and TCP slows the senders.
 //!
 //! A share is what the thread has finished in the last half of a timeout, divided among its busy
@@ -22,6 +22,8 @@ use super::tag::ConnectionId;
 
 /// About 20 ms of work for a thread, and as much as one connection may have unanswered.
 const WINDOW: usize = 16_384;
+/// While nothing finishes, one of these for each [`MAX_SHUT`] must still reach every connection in time.
+const MIN_WINDOW: usize = WINDOW / 4;
 const MAX_SHUT: Duration = Duration::from_millis(500);
 const FADE_EVERY: Duration = Duration::from_millis(50);
 /// So many bytes of commands are as much load as one more command.
@@ -176,7 +178,7 @@ impl FairQueue {
     #[inline]
     pub fn tick(&mut self, now: Time, op_timeout: Duration) {
         self.now = now;
-        if self.in_window < WINDOW {
+        if self.has_room() {
             self.open_at = now;
         } else if now >= self.open_at + MAX_SHUT {
             (self.window_number, self.in_window, self.open_at) = (self.window_number + 1, 0, now);
@@ -188,6 +190,13 @@ impl FairQueue {
             (self.finished, self.faded_at) =
                 (Work { commands: fade(commands), bytes: fade(bytes) }, now);
         }
+    }
+
+    /// An overdue command gets a quarter of a timeout. If the window took longer than that to run, each
+    /// share would time out because the last had. So it holds what finishes in about an eighth.
+    #[inline]
+    fn has_room(&self) -> bool {
+        self.in_window < (self.finished.commands / 4).clamp(MIN_WINDOW, WINDOW)
     }
 
     /// Set if this flow must queue. The load of one alone has its own bounds.
@@ -258,7 +267,7 @@ impl FairQueue {
     /// The connection whose share comes next, if the window has room for it.
     #[inline]
     pub fn next(&self) -> Option<ConnectionId> {
-        self.waiting.first().filter(|_| self.in_window < WINDOW).map(|&(_, id)| id)
+        self.waiting.first().filter(|_| self.has_room()).map(|&(_, id)| id)
     }
 
     pub fn grant(&mut self, id: ConnectionId, flow: &mut Flow, op_timeout: Duration) {
@@ -284,7 +293,7 @@ impl FairQueue {
     /// When the window has room, at the latest.
     #[inline]
     pub fn alarm(&self) -> Option<Time> {
-        let opens_at = || if self.in_window < WINDOW { Time(0) } else { self.open_at + MAX_SHUT };
+        let opens_at = || if self.has_room() { Time(0) } else { self.open_at + MAX_SHUT };
         (!self.waiting.is_empty()).then(opens_at)
     }
 }

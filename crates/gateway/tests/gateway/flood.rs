@@ -123,6 +123,31 @@ fn a_flood_fails_nothing_when_the_cluster_slows_to_a_third() {
 }
 
 #[test]
+fn a_flood_on_a_slow_cluster_recovers_from_an_outage() {
+    let mut flood = Flood::new();
+    let ids = flood.add(1000, Port::Durable, "{b}");
+    for (work_per_step, seconds) in [(150, 5), (0, 4), (150, 6)] {
+        flood.work_per_step = work_per_step;
+        flood.run(seconds, &ids);
+    }
+    let errors = flood.errors;
+    let rate: usize = flood.run(3, &ids).iter().sum();
+    assert!(rate >= 12_000, "{rate} a second, of 15,000");
+    let errors_a_second = (flood.errors - errors) / 3;
+    assert!(errors_a_second < rate / 10, "{errors_a_second} errors a second");
+}
+
+#[test]
+#[should_panic(expected = "open bug D540:")]
+fn a_flood_on_a_very_slow_cluster_is_only_slowed() {
+    let mut flood = Flood { work_per_step: 30, ..Flood::new() };
+    let ids = flood.add(100, Port::Fast, "{b}");
+    flood.run(5, &ids);
+    let (ran, errors) = (flood.rig.ran, flood.errors);
+    assert!(errors < ran, "open bug D540: {errors} commands failed, and {ran} ran");
+}
+
+#[test]
 fn a_flood_of_large_values_is_not_read_into_memory_while_the_cluster_stalls_now_and_then() {
     let mut flood = Flood { value_bytes: 20_000, ..Flood::new() };
     let ids = flood.add(3000, Port::Fast, "{b}");
