@@ -28,5 +28,9 @@ The writer's model now records the claim late, and asserts that nothing is appen
 **A third way** was staged by someone who did not write it. The cluster got a new URL while its standby still followed the former one, whose cut numbers were higher. `switchover` took that follower for its own, made the mark, and waited for ever.
 A `promote` then opened the standby from the former URL, without confirmed writes. `switchover` now refuses such a standby before it closes anything, and `promote URL` counts a follower of another URL as none, and loads the last cut itself.
 
+**A fourth** came from the same reader. The archive's directory went back to a snapshot, so the follower was ahead of the index, whose numbers were used again. `switchover` saw no lag and waited for ever,
+or the mark got the follower's next number, and that opened on its old cut. A cut is now known by its number and its time. A follower that is at no cut of the index counts as none, and one that meets a mark checks that
+the cut before is its own. It also loads the newest cut whole once the index has a later one under a number that it has passed.
+
 **Left.** A rewind to before the claim forgets it, as it does a closing. A directory that is reached by another link counts as a new URL.
 After a plain `promote`, an old cluster that is started on a new URL or none never sees the mark.

@@ -5,6 +5,7 @@ mod common;
 use std::{fs, thread};
 
 use common::*;
+use tidemark_archive::{Bucket, Index};
 
 const SHARDS: usize = 4;
 
@@ -236,4 +237,27 @@ fn a_standby_of_the_clusters_former_url_is_not_switched_to_and_is_promoted_from_
     eventually("the archive", || pair.old.status().0["archive"]["time"].as_str() > Some(&now));
     run(&pair.standby, &format!("promote {url}")).unwrap();
     assert_eq!(pair.standby.connect().counters(SHARDS), [2; SHARDS]);
+}
+
+#[test]
+fn a_standby_that_is_ahead_of_an_index_that_has_lost_its_end_opens_with_what_the_index_has() {
+    let mut pair = Pair::start("--workers 1");
+    let index = Index::new(Bucket::open(&pair.url.parse().unwrap()).unwrap());
+    pair.old.connect().count(SHARDS);
+    pair.old.stop();
+    let lost = index.last().unwrap().unwrap();
+    pair.old.start("");
+    pair.old.connect().count(SHARDS);
+    pair.old.stop();
+    // The follower says so once it has had the last cut for some time.
+    let last = index.last_cut().unwrap();
+    eventually("the follower", || pair.follower.output().contains(&format!("stays at {last}")));
+    index.delete(lost + 1..last.number + 1).unwrap();
+    let said = run(&pair.standby, "promote").unwrap();
+    assert!(said.contains(&index.last_cut().unwrap().to_string()), "{said}");
+    let restored = Cluster::up("--shards 2 --workers 1");
+    run(&restored, &format!("restore {}", pair.url)).unwrap();
+    let get =
+        |it: &Cluster| it.connect().call::<Option<u64>>(&format!("GET {}", key_on(0, SHARDS)));
+    assert_eq!(get(&pair.standby), get(&restored));
 }

@@ -1,12 +1,13 @@
 //! Going on from a moment, one entry at a time, and the mark that ends the index.
 
 use std::ops::Range;
+use std::time::Instant;
 
 use tidemark_dpr::{ClusterId, ShardId};
 
 use super::Moment;
 use super::plan::{Plan, fetch, paths, rejected};
-use super::search::Arrivals;
+use super::search::{Arrivals, LIST_AFTER};
 use crate::error::Result;
 use crate::{ArchiveError, Body, Bucket, CutLabel, Entry, Flaw, Index};
 
@@ -17,11 +18,13 @@ pub struct Follower {
     base: Entry,
     /// The number of the next entry. It is past a gap if that does not follow `base`.
     next: u64,
+    /// When it last had an entry, or looked whether the index has gone back.
+    sure_at: Instant,
 }
 
 pub enum Arrival {
     Cut(Blocks),
-    /// No blocks lead to this cut, so it must be loaded whole.
+    /// No blocks lead to the newest cut, so it must be loaded whole.
     CutAfterGap,
     /// No cut will follow.
     Promoted {
@@ -32,7 +35,13 @@ pub enum Arrival {
 impl Follower {
     pub fn after(Moment { index, entry, .. }: &Moment) -> Follower {
         let (arrivals, next) = (Arrivals::new(index), entry.number + 1);
-        Follower { index: index.clone(), arrivals, base: entry.clone(), next }
+        Follower {
+            index: index.clone(),
+            arrivals,
+            base: entry.clone(),
+            next,
+            sure_at: Instant::now(),
+        }
     }
 
     pub fn cut(&self) -> CutLabel {
@@ -41,7 +50,10 @@ impl Follower {
 
     /// `None` until there is something new.
     pub fn poll(&mut self) -> Result<Option<Arrival>> {
-        let Some(entry) = self.arrivals.poll(self.next)? else { return Ok(None) };
+        let Some(entry) = self.arrivals.poll(self.next)? else {
+            return Ok(self.is_overtaken().then_some(Arrival::CutAfterGap));
+        };
+        self.sure_at = Instant::now();
         Ok(match &entry.body {
             Body::Cut(cut) if entry.number == self.base.number + 1 => {
                 let plans = paths(self.base.cut(), cut);
@@ -51,12 +63,25 @@ impl Follower {
                 Some(Arrival::Cut(Blocks { bucket: self.index.bucket().clone(), plans }))
             }
             Body::Cut(_) => Some(Arrival::CutAfterGap),
+            // The index has lost its end, and has grown again to the same number.
+            Body::Promoted { .. } if self.index.last_cut()? != self.cut() => {
+                Some(Arrival::CutAfterGap)
+            }
             &Body::Promoted { by } => Some(Arrival::Promoted { by }),
             Body::Gap { .. } => {
                 self.next += 1;
                 None
             }
         })
+    }
+
+    /// Whether the index has lost its end, and has a later cut under a number that this has passed.
+    fn is_overtaken(&mut self) -> bool {
+        if self.sure_at.elapsed() < LIST_AFTER {
+            return false;
+        }
+        self.sure_at = Instant::now();
+        self.index.last_cut().is_ok_and(|it| it.number < self.next && it.time > self.base.time)
     }
 }
 

@@ -11,7 +11,7 @@ use crate::error::Result;
 use crate::{ArchiveError, Body, Entry, Index};
 
 /// An entry that does not come may be lost, which only a listing shows.
-const LIST_AFTER: Duration = Duration::from_secs(3);
+pub(super) const LIST_AFTER: Duration = Duration::from_secs(3);
 
 /// For a reader that waits at the end of the index.
 pub(super) struct Arrivals {

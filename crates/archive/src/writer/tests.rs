@@ -21,7 +21,9 @@ use super::messages::{Outcome, Span};
 use super::orders::Cluster;
 use super::sampler::Sample;
 use super::*;
-use crate::{Body, Bucket, Entry, Index, Moment, Object, ObjectId, Snapshot, Url};
+use crate::{
+    Arrival, Body, Bucket, Entry, Follower, Index, Moment, Object, ObjectId, Snapshot, Url,
+};
 
 const NODES: u16 = 3;
 const SHARDS: usize = 4;
@@ -497,4 +499,16 @@ fn a_url_that_holds_a_backup_is_refused() {
             .unwrap()
             .contains("a backup")
     );
+}
+
+#[test]
+fn a_follower_takes_no_mark_that_follows_another_cut_of_the_same_number() {
+    let mut world = World::new(0);
+    world.run(10, |_| {});
+    let mut follower = Follower::after(&Moment::find(&world.index, None).unwrap());
+    let last = world.index.end().unwrap();
+    world.index.delete(last.number..last.number + 1).unwrap();
+    world.index.append(&Entry { time: WallTime(last.time.0 + 1), ..last }).unwrap();
+    world.index.promote(ClusterId(2), || Ok::<_, crate::ArchiveError>(())).unwrap();
+    assert!(matches!(follower.poll(), Ok(Some(Arrival::CutAfterGap))));
 }

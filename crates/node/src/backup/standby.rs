@@ -16,7 +16,7 @@ use tidemark_archive::{
     ArchiveError, Arrival, Body, Bucket, CutLabel, Follower, Index, Moment, Url,
 };
 use tidemark_command::{Reply, shard_of, slot_of};
-use tidemark_dpr::{ClusterId, ShardId};
+use tidemark_dpr::{ClusterId, ShardId, WallTime};
 use tidemark_store::{Changes, Store};
 
 use super::code::execute;
@@ -40,8 +40,18 @@ struct Note {
     source: ClusterId,
     /// The last that it has applied, or 0 while it loads one whole.
     cut: u64,
+    /// That cut's. An index that has lost its end uses the numbers again.
+    #[serde(default)]
+    time: WallTime,
     /// How often it has been written.
     count: u64,
+}
+
+impl Note {
+    fn is_within(&self, index: &Index) -> bool {
+        let has_cut = || matches!(index.get(self.cut), Ok(Some(it)) if it.time == self.time);
+        self.url.id() == index.bucket().url().id() && (self.cut == 0 || has_cut())
+    }
 }
 
 /// The restore's id is random, so no client has this key.
@@ -79,7 +89,7 @@ pub fn follow(
     }
     require_no_other_mark(&index, own)?;
     let (mut target, _) = close_and_empty(cluster)?;
-    let note = Note { url, source: moment.cluster(), cut: 0, count: 0 };
+    let note = Note { url, source: moment.cluster(), cut: 0, time: WallTime::default(), count: 0 };
     let mut notes = Notes { note, written_at: None };
     loop {
         let (follower, source) = (Follower::after(&moment), Source::Archive(moment));
@@ -143,7 +153,7 @@ impl Following<'_> {
         loop {
             let cut = self.follower.cut();
             if std::mem::replace(&mut self.notes.note.cut, cut.number) != cut.number {
-                self.notes.written_at = None;
+                (self.notes.note.time, self.notes.written_at) = (cut.time, None);
                 progress(Progress::Reached(cut));
                 awaited_since = Some(Instant::now());
             }
@@ -221,7 +231,7 @@ impl<'a> Standby<'a> {
     }
 
     /// Waits for its follower's next note, and gives the number of the cut that it has applied, or 0.
-    /// `None` if no follower runs, or only one of another URL, which would never meet this index's mark.
+    /// `None` if no follower runs, or only one that is not at a cut of this index, and so may never meet its mark.
     pub fn followed_cut(&mut self) -> Option<u64> {
         let target = self.follower.as_mut()?;
         let (first, began) = (read_note(target).ok()?, Instant::now());
@@ -229,8 +239,9 @@ impl<'a> Standby<'a> {
             sleep(POLL / 4);
             // It fails once the cluster has opened, and the note is absent just before.
             match read_note(target).ok()? {
-                Some(note) if note.url.id() != self.index.bucket().url().id() => return None,
-                Some(note) if Some(&note) != first.as_ref() => return Some(note.cut),
+                Some(note) if Some(&note) != first.as_ref() => {
+                    return note.is_within(&self.index).then_some(note.cut);
+                }
                 _ => {}
             }
         }

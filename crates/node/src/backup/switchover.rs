@@ -136,7 +136,9 @@ fn require_small_lag(old: &Cluster, standby: &mut Standby) -> Result<(), BackupE
         (Some(problem), _) => format!("its archive falls behind: {problem}"),
         _ if archive.lag.as_secs() >= MAX_LAG_S => "its archive is behind".into(),
         _ if !status.shards.iter().all(|it| it.serves()) => "some shards do not serve".into(),
-        (_, None) => "no `tidemark restore --follow` runs for the standby".into(),
+        (_, None) => {
+            "no `tidemark restore --follow` keeps the standby at a cut of its archive".into()
+        }
         (_, Some(0)) => "the standby is still loading".into(),
         (_, Some(cut)) if cut + MAX_LAG_S <= newest => {
             format!("the standby is {} cuts behind", newest - cut)
