@@ -377,6 +377,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 974 | [The archive on S3, under kills](974-the-archive-on-s3-under-kills.md) |
 | 980 | [The archive's format, and reading it](980-reading-the-archive.md) |
 | 992 | [A shorter manual](992-a-shorter-manual.md) |
+| 993 | [The new mechanisms, staged by someone who did not write them](993-staging-the-new-mechanisms.md) |
 
 ## Bugs
 
@@ -1136,3 +1137,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | D235 | [No probe tells a load balancer that a node is cut off](bug-D235-no-probe-for-a-cut-off-node.md) |
 | D540 | [A flood on a slow cluster gets little but errors](bug-D540-a-flood-of-slow-commands.md) |
 | D340 | [A full link looks like a dead machine under a short lease](bug-D340-full-link-under-a-short-lease.md) |
+| E570 | [After a rollback, a sound copy can be called damaged](bug-E570-sound-copy-called-damaged.md) |

@@ -9,8 +9,9 @@ use common::{CLUSTER, Rig, SHARD, load, replica};
 use tempfile::TempDir;
 use tidemark_dpr::{ClusterId, NodeId, Position, ShardId};
 use tidemark_log::Recipient::All;
-use tidemark_log::{DiskFs, Fs, LoadError, Replica};
+use tidemark_log::{DiskFs, Fs, LoadError, Replica, end_with};
 use tidemark_proto::CopyState;
+use tidemark_proto::copy::Payload;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A shard's directory, which does not exist yet.
@@ -119,6 +120,15 @@ fn a_flipped_bit_anywhere_in_a_block_is_noticed() {
     }
     dir.edit(0, |bytes| bytes[4096] ^= 1);
     assert_eq!(dir.load(a).unwrap(), ["a"]);
+}
+
+#[test]
+#[should_panic(expected = "open bug E570:")]
+fn a_copy_that_has_a_whole_block_in_place_of_a_mirrors_part_is_not_called_damaged() {
+    let (dir, mut rig, [_, _, c]) = Dir::with_abc(ONE_FILE);
+    rig.write("a whole version");
+    let error = dir.load(end_with(c, &Payload::new(b"a whole".to_vec()))).unwrap_err();
+    assert!(!matches!(error, LoadError::Broken { .. }), "open bug E570: {error}");
 }
 
 #[test]
