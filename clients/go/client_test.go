@@ -138,9 +138,11 @@ func TestAChainRunsOnceOnEveryPortHoweverOftenItIsCut(t *testing.T) {
 				expect(t, errorOf[*CommandError](t, err).Code, it.code)
 			}
 			for _, steps := range [][]Command{nil, {{"GET", "ann"}}, {{"NOSUCH"}}, {{"DEL", "bad"}}, {{"LPOP", "ann"}}, {{"INCRBY", "ann", 0.5}}} {
-				cuts.left.Store(1)
-				if _, err := once(background, "bad", time.Hour, steps...); err == nil || errors.As(err, new(*InDoubtError)) {
-					t.Errorf("%v gives %v", steps, err)
+				for cut := range 2 {
+					cuts.left.Store(int64(cut))
+					if _, err := once(background, "bad", time.Hour, steps...); !errors.As(err, new(*RefusedError)) {
+						t.Errorf("%v gives %T: %v", steps, err, err)
+					}
 				}
 			}
 		}

@@ -13,6 +13,7 @@ import (
 //
 // Any DEBITs and HDEBITs must come first. If a step fails, its [*CommandError] is the outcome. The
 // code CONFLICT says that the key holds something else, such as the outcome of other steps.
+// A chain that is wrong whatever the data has no outcome, and gives a [*RefusedError].
 //
 // It sends the chain again until it has an outcome, for at most half of keep. After any other error
 // make the same call again, well within keep, since this call or an earlier one may have run.
@@ -54,8 +55,8 @@ func (c *Client) do(ctx context.Context, given Command, mayRepeat bool) (any, er
 	return c.sendTokenless(ctx, command, plain, c.options.Patience, mayRepeat)
 }
 
-// A chain's outcome names the step that failed.
-var namesAStep = regexp.MustCompile(`, in command \d+ \('`)
+// A chain's outcome ends by naming the step that failed. A refusal of a step goes on after that.
+var namesAStep = regexp.MustCompile(`, in command \d+ \('\w+'\)$`)
 
 // isOutcome tells an error that is the command's reply from one that is about this attempt.
 func isOutcome(command words, got result, mayRepeat bool) bool {
