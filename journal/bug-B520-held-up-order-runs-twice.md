@@ -12,6 +12,7 @@ On 7e871b64 that happened in 12 of 12: three faults, on the fast, durable and se
 - A connection that is suspect after a gap has a *backlog*: what it held, and what comes in the second after its input resumes. That counts as sent when the gap began. Other input is as old as its arrival.
 - Once its time is up, the client sends an order only if an earlier attempt may have run, with that attempt's stamp, and never as a retry. So it still gets an outcome that has a receipt.
 - Otherwise it fails at its usual deadline.
+- Someone who did not write this showed that a token's order still ran twice, if it was repeated without that token. So a `DO` or `RETRY` that has not been sent in time is not sent either.
 
 | Option | Result |
 | --- | --- |
@@ -22,3 +23,4 @@ On 7e871b64 that happened in 12 of 12: three faults, on the fast, durable and se
 **Cost.** After a gap, each older connection's first second of orders may fail although they are new, if their seconds are under about four times the gap. An order that its home defers for half its seconds fails too.
 
 **Left.** A gateway cannot see how long an order waited in the client or its network, behind a blocking command or unread replies, or unread in a flood. A retry that is already on its way is not judged, so a rollback and then a pause can still do it.
+Nor is a token's attempt that has once been sent to its home. Repeat that with its token.

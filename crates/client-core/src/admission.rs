@@ -38,7 +38,7 @@ impl<T> Core<T> {
         self.submit_in_time(now, session, call, limit, None, tag);
     }
 
-    /// The same, but a chain that has no token is not begun after `time_left`. One that its home has
+    /// The same, but a chain is not begun after `time_left`. One that its home has
     /// recorded by then is still answered. Any other fails at its deadline.
     #[inline(always)]
     pub fn submit_in_time(

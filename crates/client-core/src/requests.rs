@@ -72,10 +72,10 @@ impl<T> Core<T> {
         };
         if run.chain.is_some_and(|chain| self.attendance.is_too_late_for(now, chain)) {
             reached("client: a chain may no longer begin");
-            if !run.is_doubtful() {
+            if run.unanswered_in.is_none() {
                 return self.park(key, Until::Decided);
             }
-            // Its home judges it by its old stamp, unless it is a retry.
+            // If it has no token, its home judges it by its old stamp, unless it is a retry.
             run.was_doubted = false;
         }
         if run.kind.is_ours() && !run.is_doubtful() {
@@ -324,7 +324,8 @@ impl<T> Core<T> {
             Outcome::Stale if run.kind.is_ours() => self.complete(key, Err(Failure::InDoubt)),
             Outcome::Stale => self.complete(key, Err(Failure::Stale)),
             Outcome::Doubted
-                if run.chain.is_some_and(|it| self.attendance.is_too_late_for(now, it)) =>
+                if run.kind == Kind::OneChain
+                    && run.chain.is_some_and(|it| self.attendance.is_too_late_for(now, it)) =>
             {
                 self.park(key, Until::Decided);
             }

@@ -44,10 +44,14 @@ def play(fault, begin, end):
     """Returns the first connections, so that they stay open."""
     clients = {f"{fault}-{kind}": Client(port, address(2), 60, kind == "begun") for kind, port in PORTS.items()}
     need(all(client("PING") == "PONG" for client in clients.values()) and fleet.healthy(40), "the cluster does not serve")
+    # A token's order is repeated without its token. No home can judge one that is already on its way there.
+    verbs = {} if fault == "cut" else {f"{fault}-{verb}": verb for verb in ["DO", "RETRY"]}
+    clients |= {name: Client(FAST, address(2), 60) for name in verbs}
+    heads = {name: ["SESSION", verb, answered(clients[name]("SESSION", "NEW"))] for name, verb in verbs.items()}
     begin()
     time.sleep(0.2)
     for name, client in clients.items():
-        client.send(order(name))
+        client.send(heads.get(name, []) + order(name))
     stock = clients[f"{fault}-durable"]
     stock.send(order(f"{fault}-lasting", 3600))
     # Each is sent just once, so that no attempt of ours is late.

@@ -23,6 +23,11 @@ use super::pending::{Dispatch, Pending};
 use crate::command::{Port, Refusal, Start, Transaction, Wait, read_whole};
 use crate::thread::Turn;
 
+/// How long the current command may still begin, if it is a `CHAIN ONCE`.
+pub fn time_to_begin(turn: &mut Turn, chain: &Transaction) -> Option<Duration> {
+    Some((chain.lifetime()? / 2).saturating_sub(turn.command_age()))
+}
+
 impl Conversation {
     /// A command that must wait is offered again, so nothing of it is kept meanwhile.
     pub fn start_chain(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Start<Step> {
@@ -33,9 +38,8 @@ impl Conversation {
     }
 
     pub fn exec_chain(&mut self, turn: &mut Turn) -> Start<Step> {
-        let lifetime = self.transaction().and_then(Transaction::lifetime);
-        let time_left = lifetime.map(|it| (it / 2).saturating_sub(turn.command_age()));
-        if let Some(time_left) = time_left.filter(|_| self.client.may_resend()) {
+        let time_left = self.transaction().and_then(|chain| time_to_begin(turn, chain));
+        if self.client.may_resend() && time_left.is_some() {
             return self.start_lone_chain(turn, time_left);
         }
         self.require_session_if(true)?;
@@ -50,13 +54,18 @@ impl Conversation {
         self.client.note_write_if(true);
         let (session, bytes) = (self.take_session(), turn.scratch.len());
         let mode = if self.port == Port::Session { Mode::Native } else { Mode::Plain };
-        let to =
-            Dispatch { shard: turn.shard_of(slot), operations: 1, mode, deadline: turn.deadline };
-        self.submit(turn, session, to, Pending::Chain { bytes, time_left });
+        let to = Dispatch {
+            shard: turn.shard_of(slot),
+            operations: 1,
+            mode,
+            deadline: turn.deadline,
+            time_left,
+        };
+        self.submit(turn, session, to, Pending::Chain { bytes });
         Ok(Step::Taken)
     }
 
-    fn start_lone_chain(&mut self, turn: &mut Turn, time_left: Duration) -> Start<Step> {
+    fn start_lone_chain(&mut self, turn: &mut Turn, time_left: Option<Duration>) -> Start<Step> {
         self.allow_attempt(turn, true, true)?;
         let chain = self.transaction.take().expect("the caller checked");
         let slot = chain.encode_chain(turn.scratch, self.database)?;
@@ -64,9 +73,15 @@ impl Conversation {
         if self.queue.timeouts.rules_out(shard, turn.overdue_at()) {
             return Err(Refusal::InDoubt.into());
         }
-        let to = Dispatch { shard, operations: 1, mode: Mode::Plain, deadline: turn.deadline };
+        let to = Dispatch {
+            shard,
+            operations: 1,
+            mode: Mode::Plain,
+            deadline: turn.deadline,
+            time_left,
+        };
         let session = turn.core.new_session();
-        self.submit(turn, session, to, Pending::LoneChain { shard, bytes, time_left });
+        self.submit(turn, session, to, Pending::LoneChain { shard, bytes });
         Ok(Step::Taken)
     }
 

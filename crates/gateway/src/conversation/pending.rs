@@ -22,6 +22,8 @@ pub struct Dispatch {
     pub operations: u32,
     pub mode: Mode,
     pub deadline: Time,
+    /// For a `CHAIN ONCE`: how long it may still begin.
+    pub time_left: Option<Duration>,
 }
 
 /// What to do when a session's request completes.
@@ -33,13 +35,11 @@ pub enum Pending {
     /// A chain that has no token.
     Chain {
         bytes: usize,
-        time_left: Option<Duration>,
     },
     /// A `CHAIN ONCE` that belongs to no session, and runs in no order with other commands.
     LoneChain {
         shard: ShardId,
         bytes: usize,
-        time_left: Duration,
     },
     /// The commit that withheld replies wait for.
     Commit,
@@ -66,7 +66,7 @@ impl Pending {
             Pending::Sweep(sweep) => (0, sweep.held_bytes()),
             Pending::TokenCall(token_call) => (token_call.held_bytes(), 0),
             Pending::PlainLoad(reply) => (0, reply.len()),
-            Pending::Chain { bytes, .. } | Pending::LoneChain { bytes, .. } => (*bytes, 0),
+            Pending::Chain { bytes } | Pending::LoneChain { bytes, .. } => (*bytes, 0),
             Pending::Inquiry(_) | Pending::Commit => (0, 0),
         };
         Holdings { running, replies, ..Holdings::default() }
@@ -115,7 +115,7 @@ impl Conversation {
     /// command wait for them.
     #[inline]
     pub fn submit(&mut self, turn: &mut Turn, session: Session, to: Dispatch, pending: Pending) {
-        let Dispatch { shard, operations, mode, deadline } = to;
+        let Dispatch { shard, operations, mode, deadline, time_left } = to;
         let is_first = self.queue.is_first();
         let deadline = self.step_end(turn, deadline, is_first);
         let demand = Demand {
@@ -129,11 +129,6 @@ impl Conversation {
         turn.reserve(grant);
         let seen = match &pending {
             Pending::TokenCall(token_call) => Some(token_call.basis.point),
-            _ => None,
-        };
-        let time_left = match pending {
-            Pending::Chain { time_left, .. } => time_left,
-            Pending::LoneChain { time_left, .. } => Some(time_left),
             _ => None,
         };
         let is_withheld = self.client.may_resend() && matches!(pending, Pending::Run(_));

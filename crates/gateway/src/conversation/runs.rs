@@ -159,7 +159,7 @@ impl Conversation {
             (if operations > 1 { turn.scratch.clone() } else { Vec::new() }, turn.deadline);
         let run = SentRun { shard, deadline, sent: operations, unsent: 0, has_write, commands };
         let session = self.take_session();
-        let to = Dispatch { shard, operations, mode: Mode::Native, deadline };
+        let to = Dispatch { shard, operations, mode: Mode::Native, deadline, time_left: None };
         self.submit(turn, session, to, Pending::Run(run));
         if is_last && has_write && self.client.may_resend() {
             turn.core.expect_wait(shard);
@@ -230,7 +230,13 @@ impl Conversation {
             return;
         }
         let deadline = run.deadline;
-        let to = Dispatch { shard: run.shard, operations: 1, mode: Mode::Native, deadline };
+        let to = Dispatch {
+            shard: run.shard,
+            operations: 1,
+            mode: Mode::Native,
+            deadline,
+            time_left: None,
+        };
         let rest = SentRun { sent: 1, unsent: run.unsent - 1, ..run };
         let session = self.take_session();
         self.submit(turn, session, to, Pending::Run(rest));

@@ -63,7 +63,13 @@ impl Conversation {
     fn visit(&mut self, turn: &mut Turn, session: Session, sweep: Box<Sweep>) {
         let shard = sweep.shards().next().expect("its reply is not yet known");
         sweep.command().clone_into(turn.scratch);
-        let to = Dispatch { shard, operations: 1, mode: Mode::Plain, deadline: sweep.due };
+        let to = Dispatch {
+            shard,
+            operations: 1,
+            mode: Mode::Plain,
+            deadline: sweep.due,
+            time_left: None,
+        };
         self.submit(turn, session, to, Pending::Sweep(sweep));
     }
 

@@ -9,6 +9,7 @@ use tidemark_dpr::{Session, SessionId, ShardId, Standing, Time};
 use tidemark_proto::{BadToken, Basis, EraId, Release, Token};
 
 use super::Conversation;
+use super::chain::time_to_begin;
 use super::cluster::admission::Applicant;
 use super::dispatch::Step;
 use super::pending::{Dispatch, Pending};
@@ -127,6 +128,7 @@ impl Conversation {
         {
             return Ok(step);
         }
+        let time_left = transaction.as_ref().and_then(|chain| time_to_begin(turn, chain));
         let (shard, slot, is_write) = match transaction {
             Some(chain) if chain.is_chain() => {
                 let slot = chain.encode_chain(turn.scratch, database)?;
@@ -160,7 +162,7 @@ impl Conversation {
         } else {
             Mode::Token { stamp, made_in }
         };
-        let to = Dispatch { shard, operations: 1, mode, deadline: turn.deadline };
+        let to = Dispatch { shard, operations: 1, mode, deadline: turn.deadline, time_left };
         self.submit(turn, session, to, Pending::TokenCall(token_call));
         Ok(Step::Taken)
     }
