@@ -49,7 +49,7 @@ Someone who did not write it compared each page with its text at 8998c96e, and t
 | Promises that read as weaker | `RETRY` runs once however late another attempt is. `CONFLICT` changes nothing. A rolling upgrade costs no rollback. One session's tokens, and one shard's plain commands, keep their order |
 | Advice that prevents a loss | Await a debit on the durable port. Never send `SESSION BEGIN` from a hook. Rewind `--without` only if there is no newer store. With no password, anyone can skip logging in. Add `-function` to users of `@write` |
 
-Those are back, and some forty sentences that a newcomer could not follow were reworded. That costs about 500 words, so the manual has about 33,700.
+Those are back, and some forty sentences that a newcomer could not follow were reworded. That costs about 500 words, and with the last changes to the product the manual has about 33,900.
 A search for sentences that share most of their rare words found only definitions, one example and short advice twice, each where a reader needs it. So nothing large was cut, and the aim is still missed.
 
 The patterns of the three programs that read `docs/commands.md` give, old on the old text and new on the new, the same names and kinds. The others that read the manual use the tutorial, the cookbook and the README's known issues, and still find what they need.
