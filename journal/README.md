@@ -1136,5 +1136,6 @@ out of service, and E breaks another promise. Those that are still open are also
 | B189 | [The page gives false figures in an outage](bug-B189-the-page-in-an-outage.md) |
 | D235 | [No probe tells a load balancer that a node is cut off](bug-D235-no-probe-for-a-cut-off-node.md) |
 | D540 | [A flood on a slow cluster gets little but errors](bug-D540-a-flood-of-slow-commands.md) |
+| B541 | [In a flood and an outage, a pipeline that has written is left in silence](bug-B541-a-queued-pipeline-is-left-in-silence.md) |
 | D340 | [A full link looks like a dead machine under a short lease](bug-D340-full-link-under-a-short-lease.md) |
 | E570 | [After a rollback, a sound copy can be called damaged](bug-E570-sound-copy-called-damaged.md) |

@@ -56,7 +56,7 @@ pub struct Connection {
     liveness: Liveness,
     /// Set once the peer is gone, or has been dropped: how many requests have yet to come back.
     abandoned_requests: Option<usize>,
-    /// When the next command gives up waiting for the gateway's first view, or looks for room.
+    /// When the next command gives up waiting for the gateway's first view or for a share, or looks for room.
     parked_until: Option<Time>,
     /// Until when the output is kept from the driver.
     corked_until: Option<Time>,
@@ -172,10 +172,7 @@ impl Connection {
             self.shed_all();
         }
         self.conversation.answer(turn);
-        // A wait for a share is no fault of the cluster's, unless commands are timing out.
-        if self.flow.take_has_waited() && !self.conversation.has_timed_out(turn) {
-            self.restart_deadlines(turn);
-        }
+        self.review_queueing(turn);
         let may_start_more = self.start_commands(turn);
         let has_answered = self.conversation.send(turn, may_start_more, self.is_backlogged());
         if self.conversation.is_halted() {
@@ -194,6 +191,23 @@ impl Connection {
             self.conversation.end_turn(turn, self.input_at.unwrap_or(now), self.is_abandoned());
         self.end_turn(turn);
         may_start_more || has_answered || has_removals
+    }
+
+    /// A wait for a share is no fault of the cluster's, unless commands are timing out. But the client
+    /// hears nothing meanwhile. Before it would send writes again, one command goes ahead, to be refused.
+    #[inline]
+    fn review_queueing(&mut self, turn: &Turn) {
+        if self.flow.take_has_waited() {
+            self.conversation.client.note_queued();
+            if !self.conversation.has_timed_out(turn) {
+                self.restart_deadlines(turn);
+            }
+        } else if self.flow.is_queued()
+            && self.conversation.resend_limit(turn, true).is_some_and(|at| at <= turn.now.time)
+        {
+            self.conversation.client.note_queued();
+            self.flow.admit_one();
+        }
     }
 
     fn input_state(&self) -> Input {
@@ -284,6 +298,10 @@ impl Connection {
         self.backlogged_at = self.backlogged_at.or(Some(turn.now.time)).filter(|_| is_backlogged);
         if turn.lacks_room {
             self.parked_until = Some(turn.now.time + ROOM_POLL);
+        }
+        if self.flow.is_held(turn.share) {
+            let limit = self.conversation.resend_limit(turn, true).filter(|&at| at > turn.now.time);
+            self.parked_until = self.parked_until.into_iter().chain(limit).min();
         }
         let is_paced = self.review_pace(turn);
         if self.input.bytes().is_empty() || self.conversation.is_over() || is_paced {

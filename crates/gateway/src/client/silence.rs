@@ -32,6 +32,8 @@ pub(super) struct Silence {
     /// When the client last had a byte to read, or was owed none.
     since: Time,
     is_owed: bool,
+    /// The `since` of the latest silence in which it queued for a share.
+    queued_in: Option<Time>,
     /// The last moment of the latest silence that was too long.
     too_long_until: Option<Time>,
     /// The same, if a hang-up could not be looked for.
@@ -130,6 +132,16 @@ impl Client {
         let Silence { follows_whole_send, piece_writes, piece_bytes, .. } = self.silence;
         let is_alone = follows_whole_send && piece_writes == 0 && piece_bytes < MIN_PIECE_BYTES;
         self.silence.has_written &= !is_alone || self.library.times_whole_write;
+    }
+
+    pub fn note_queued(&mut self) {
+        self.silence.queued_in = Some(self.silence.since);
+    }
+
+    /// Whether part of its present silence went on waiting for a share.
+    #[inline]
+    pub fn has_queued(&self) -> bool {
+        self.silence.queued_in == Some(self.silence.since)
     }
 
     /// Since when it has been waiting for a byte.

@@ -51,13 +51,14 @@ impl Conversation {
     }
 
     /// When all plain commands must have ended. Of the clients that are still there only go-redis
-    /// needs that before a stop, since any reply breaks another library's silence.
+    /// always needs that before a stop. Any reply breaks another library's silence, and the first is
+    /// due in time unless it has queued for its share.
     #[inline]
     pub fn plain_cutoff(&self, turn: &Turn) -> Time {
         if self.client.has_left_writes_behind() {
             return turn.now.time;
         }
-        let cutoff = if self.client.library().is_go_redis {
+        let cutoff = if self.client.library().is_go_redis || self.client.has_queued() {
             self.last_moment(turn, true)
         } else {
             Time(u64::MAX)

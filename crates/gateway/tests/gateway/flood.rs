@@ -23,11 +23,13 @@ struct Flood {
     read: usize,
     results: BTreeMap<ConnectionId, usize>,
     errors: usize,
+    now_ms: u64,
+    heard_at_ms: BTreeMap<ConnectionId, u64>,
 }
 
 impl Flood {
     fn new() -> Flood {
-        let (senders, results) = Default::default();
+        let (senders, results, heard_at_ms) = Default::default();
         Flood {
             rig: Rig::new(),
             senders,
@@ -37,6 +39,8 @@ impl Flood {
             read: 0,
             results,
             errors: 0,
+            now_ms: 0,
+            heard_at_ms,
         }
     }
 
@@ -72,8 +76,10 @@ impl Flood {
         rig.commit();
         rig.confirm();
         rig.pass_ms(STEP_MS);
+        self.now_ms += STEP_MS;
         for &(id, _) in &self.senders {
             let heard = rig.read(id);
+            self.heard_at_ms.extend((!heard.is_empty()).then_some((id, self.now_ms)));
             let results = heard.iter().filter(|it| *it == ":1").count();
             *self.results.entry(id).or_default() += results;
             self.errors += heard.len() - results;
@@ -145,6 +151,20 @@ fn a_flood_on_a_very_slow_cluster_is_only_slowed() {
     flood.run(5, &ids);
     let (ran, errors) = (flood.rig.ran, flood.errors);
     assert!(errors < ran, "open bug D540: {errors} commands failed, and {ran} ran");
+}
+
+#[test]
+fn no_pipeline_that_has_written_is_left_in_silence_while_it_queues_in_an_outage() {
+    let mut flood = Flood::new();
+    let ids = flood.add(5000, Port::Durable, "{b}");
+    flood.run(4, &ids);
+    assert!(ids.iter().all(|id| flood.results[id] > 0));
+    flood.work_per_step = 0;
+    for _ in 0..5000 / STEP_MS {
+        flood.step();
+        let silence_ms = flood.heard_at_ms.values().map(|at| flood.now_ms - at).max().unwrap();
+        assert!(silence_ms <= 4600, "redis-py sends its pipeline again after 5 s");
+    }
 }
 
 #[test]
