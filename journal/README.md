@@ -334,6 +334,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 803 | [The main job in turn with 17b4b48b](803-the-main-job-in-turn.md) |
 | 810 | [A gateway that holds under a flood](810-a-flooded-gateway.md) |
 | 811 | [One queue in the gateway](811-one-queue-in-the-gateway.md) |
+| 812 | [The gateway's targets, and what stops each](812-the-gateways-targets.md) |
 | 830 | [Relieving a worker by its turns](830-relieving-a-worker-by-its-turns.md) |
 | 831 | [A profile-guided build](831-a-profile-guided-build.md) |
 | 832 | [Where an operation's time goes](832-where-an-operations-time-goes.md) |
