@@ -18,4 +18,4 @@ They found this change sound, and read the round's other changed tests too. Thes
 - Seeds 34402 and 1000097 do not assert their scenes, and `--chains` now tells other stories.
 
 They also argued that a paused gateway gives an unread `CHAIN ONCE` a fresh deadline, so that it can run after its name has expired if its client is still connected. The contract claimed more, and now says so.
-A gateway that noticed its own pause could refuse such an order. That is not built.
+A gateway that noticed its own pause could refuse such an order. That is now [B520](bug-B520-held-up-order-runs-twice.md)'s fix.

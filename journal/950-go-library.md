@@ -68,6 +68,6 @@ With its name changed to redis-py's on the wire, v9.24.1 dropped the halted conn
 ## What is left, in order of worth
 
 1. Orders from few callers, which wait for a chain's commits.
-2. Ending go-redis's halts, once CI can run it.
+2. Ending go-redis's halts, which [worked in a trial](943-go-redis-leaves-a-halt.md).
 3. The module has no public path, so a user needs a `replace` line. It asks for Go 1.22, and has run only on 1.26.
 4. A client keeps to one gateway, so copies of a service must order their URLs differently.

@@ -366,6 +366,9 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 931 | [A stricter check of followers, and urgent refills first](931-a-stricter-check-and-urgent-refills.md) |
 | 950 | [A library for Go](950-go-library.md) |
 | 940 | [`CHAIN ONCE`](940-chain-once.md) |
+| 941 | [Three stricter checks](941-three-checks-made-stricter.md) |
+| 942 | [The tests of 17b4b48b that are gone](942-tests-that-are-gone.md) |
+| 943 | [A trial of ending go-redis's halts](943-go-redis-leaves-a-halt.md) |
 | 960 | [Restarting every node in turn](960-restarting-every-node.md) |
 | 961 | [The page, for someone on call](961-the-page-on-call.md) |
 | 962 | [`CLIENT KILL`, `MONITOR` and `LATENCY`](962-kill-monitor-and-latency.md) |
