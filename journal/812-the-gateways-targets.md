@@ -8,7 +8,7 @@ This follows [810](810-a-flooded-gateway.md) and [811](811-one-queue-in-the-gate
 | A connection's state is private | 1 public field of 29, from 41 | Its methods are still in 34 files |
 | Libraries' habits are one table | Met: `client/libraries.rs` | |
 | No circle among the main parts | Met. Of 36 imports between 11 parts, none runs upwards | Two circles remain among the files of `conversation/` |
-| A flood keeps 80% of the peak | **Missed:** 78% on the fast port and 44% on the durable one, in one run each | [Short batches](#the-flood), and a busy machine |
+| A flood keeps 80% of the peak | **Missed:** 55 to 78% on the fast port in three runs, and 44% on the durable one in one | [Short batches](#the-flood), and a busy machine |
 | It shares fairly | Within a factor of 2.1 on the fast port, and of 8 on the durable one | The durable run had only about five shares for each connection |
 | It stays in a stated memory | 0.55 to 1.05 GB for 10,000 connections | [D300](bug-D300-a-flood-from-named-libraries.md) once took 6 GB |
 | `INDOUBT` only if a command may have run | **Missed** | A stock client may have sent the same write elsewhere, so one that never started here is still in doubt |
@@ -36,6 +36,8 @@ Each cell gives 20 connections, then **10,000**, then 20 again. No command faile
 A connection must hear something about every 1.5 s, so its share is the rate times that, divided by 10,000. That was 53 commands on the fast port and 12 on the durable one.
 Over 24 shards, a request then has about 2.5 or 1.3 commands, where 20 connections send up to 256. So the slower the machine, the smaller the part of its peak that it keeps.
 Those sizes are computed, and a run with three shards that would have confirmed the cause was lost to the load. The cure is to let connections share a request. But a rollback is judged for each connection's lane, so that is a redesign.
+
+`a_flooded_gateway_collapses.py` holds on a debug build with B541's fix, with no error. Its two runs gave 360, **213**, 409 and 333, **234**, 410 thousand results a second, which is 55 and 63%.
 
 Repeats at a load of 160 to 380 had timeouts even with 20 connections, and give no share. They did show floods that gave almost nothing but errors. That led to [D540](bug-D540-a-flood-of-slow-commands.md), which is narrowed and open.
 
