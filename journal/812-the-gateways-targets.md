@@ -15,7 +15,7 @@ This follows [810](810-a-flooded-gateway.md) and [811](811-one-queue-in-the-gate
 | E40 and E41 close | **Missed** | [Neither has a sound fix](#the-open-bugs) |
 | 1,500 lines shorter | **Missed:** 2,291 longer, from 14,267 to 16,558 | [Features](#the-lines) |
 | No port is slower | Not timed again. Entry 811 has the session port and tokens perhaps 10% dearer | No quiet machine |
-| Someone else has tried to break it | Done, in [891](891-the-request-path-read-by-someone-else.md) and [993](993-staging-the-new-mechanisms.md) | Both led to wrong answers being found. The last, [B541](bug-B541-a-queued-pipeline-is-left-in-silence.md), has a fix that nobody else has read |
+| Someone else has tried to break it | Done, in [891](891-the-request-path-read-by-someone-else.md) and [993](993-staging-the-new-mechanisms.md) | Both led to wrong answers being found. The last, [B541](bug-B541-a-queued-pipeline-is-left-in-silence.md), has a fix that someone else has read, but not attacked |
 | Token format 3 goes | Met. Formats 1, 2, 4 and 5 open | |
 | No riddles | Met for the gateway's [listed ones](#the-names) | The coordinator's and the store's were not touched |
 | The coordinator's timeouts in one place | **Missed:** 135 constants in 51 files, from 115 | Not attempted |
