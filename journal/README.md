@@ -380,6 +380,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 973 | [Three misleading reports](973-three-misleading-reports.md) |
 | 974 | [The archive on S3, under kills](974-the-archive-on-s3-under-kills.md) |
 | 980 | [The archive's format, and reading it](980-reading-the-archive.md) |
+| 990 | [The promises, checked under faults](990-the-promises-checked-under-faults.md) |
 | 992 | [A shorter manual](992-a-shorter-manual.md) |
 | 993 | [The new mechanisms, staged by someone who did not write them](993-staging-the-new-mechanisms.md) |
 
