@@ -50,8 +50,10 @@ def a_command_past_the_limit_on_replies_or_on_copies_changes_nothing(cluster):
     c = cluster.connect()
     same([c.call("SET", A, "x" * (50 * MIB)), [len(value) for value in c.call("MGET", A, A)]], ["OK", [50 * MIB] * 2])
     same([c.call("RPUSH", B, "x" * (50 * MIB)) for _ in range(3)], [1, 2, 3])
-    same([code(c.call(verb, B, f"{B}new")) for verb in ("COPY", "RENAME")] + [c.call("EXISTS", f"{B}new")], ["ERR", "ERR", 0])
-    same([code(c.call("LPOP", B, 3)), c.call("LLEN", B), c.call("SESSION", "WAIT", 10_000)], ["ERR", 3, 10])
+    same([code(c.call("COPY", B, f"{B}new")), c.call("EXISTS", f"{B}new")], ["ERR", 0])
+    # A rename copies nothing, so it has no such limit.
+    same([c.call("RENAME", B, f"{B}new"), c.call("EXISTS", B), c.call("RENAME", f"{B}new", B)], ["OK", 0, "OK"])
+    same([code(c.call("LPOP", B, 3)), c.call("LLEN", B), c.call("SESSION", "WAIT", 10_000)], ["ERR", 3, 12])
 
 
 @rule()

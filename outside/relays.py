@@ -27,8 +27,8 @@ MARKER = """
 #include <unistd.h>
 int connect(int socket, const struct sockaddr *address, socklen_t length) {
     char thread[16];
-    int cs1 = 0x20;
-    if (!prctl(PR_GET_NAME, thread) && !strcmp(thread, "relay")) setsockopt(socket, IPPROTO_IP, IP_TOS, &cs1, sizeof cs1);
+    int mark = 7;
+    if (!prctl(PR_GET_NAME, thread) && !strcmp(thread, "relay")) setsockopt(socket, SOL_SOCKET, SO_MARK, &mark, sizeof mark);
     return syscall(SYS_connect, socket, address, length);
 }
 """
@@ -60,7 +60,7 @@ def commits(cluster):
 
 def strand_relays(cluster):
     """Every relay answers its workers, and none reaches a coordinator, though all else does. Commits must go on."""
-    firewall([f"ip dscp cs1 tcp dport {cluster.port + COORDINATOR} counter drop;"])
+    firewall([f"meta mark 7 tcp dport {cluster.port + COORDINATOR} counter drop;"])
     try:
         until(lambda: commits(cluster), DETOUR_S, "a commit while no relay reaches a coordinator")
         # This outlasts the 5 s after which a worker tries the relays again.
