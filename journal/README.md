@@ -381,6 +381,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 974 | [The archive on S3, under kills](974-the-archive-on-s3-under-kills.md) |
 | 980 | [The archive's format, and reading it](980-reading-the-archive.md) |
 | 990 | [The promises, checked under faults](990-the-promises-checked-under-faults.md) |
+| 991 | [The earlier scripts, an upgrade and a fresh clone](991-the-scripts-an-upgrade-and-a-fresh-clone.md) |
 | 992 | [A shorter manual](992-a-shorter-manual.md) |
 | 993 | [The new mechanisms, staged by someone who did not write them](993-staging-the-new-mechanisms.md) |
 
