@@ -20,6 +20,8 @@ pub(super) struct Attendance {
     pub absence: Option<Duration>,
     /// The chains that may begin only for so long after they were submitted.
     time_left: BTreeMap<NonZeroU32, (Now, Duration)>,
+    /// The last moment of the caller's latest gap.
+    gap_at: Option<Time>,
 }
 
 impl Attendance {
@@ -32,11 +34,14 @@ impl Attendance {
         self.time_left.remove(&chain);
     }
 
+    /// A chain that only waits its turn, with no sign of a fault, is never too late.
     #[cold]
-    pub fn is_too_late_for(&self, time: Time, chain: NonZeroU32) -> bool {
+    pub fn is_too_late_for(&self, time: Time, chain: NonZeroU32, is_unanswered: bool) -> bool {
         self.time_left.get(&chain).is_some_and(|&(since, time_left)| {
             let wall = self.latest.map_or(since.wall, |(at, _)| at.wall);
-            elapsed(since, Now { time, wall }) >= time_left
+            let has_met_fault =
+                is_unanswered || time_left.is_zero() || self.gap_at >= Some(since.time);
+            has_met_fault && elapsed(since, Now { time, wall }) >= time_left
         })
     }
 
@@ -68,6 +73,11 @@ impl<T> Core<T> {
     pub fn absence(&mut self, now: Now) -> Option<Duration> {
         self.attendance.watch(now);
         self.attendance.absence
+    }
+
+    /// The caller has just been paused, or is out of touch.
+    pub fn note_gap(&mut self, now: Time) {
+        self.attendance.gap_at = Some(now);
     }
 
     /// Lets requests be sent for so long from now.

@@ -70,7 +70,9 @@ impl<T> Core<T> {
             let why = format!("ERR the cluster has no shard {}", run.shard);
             return self.complete(key, Err(Failure::Invalid(why)));
         };
-        if run.chain.is_some_and(|chain| self.attendance.is_too_late_for(now, chain)) {
+        if run.chain.is_some_and(|chain| {
+            self.attendance.is_too_late_for(now, chain, run.unanswered_in.is_some())
+        }) {
             reached("client: a chain may no longer begin");
             if run.unanswered_in.is_none() {
                 return self.park(key, Until::Decided);
@@ -325,7 +327,9 @@ impl<T> Core<T> {
             Outcome::Stale => self.complete(key, Err(Failure::Stale)),
             Outcome::Doubted
                 if run.kind == Kind::OneChain
-                    && run.chain.is_some_and(|it| self.attendance.is_too_late_for(now, it)) =>
+                    && run
+                        .chain
+                        .is_some_and(|it| self.attendance.is_too_late_for(now, it, true)) =>
             {
                 self.park(key, Until::Decided);
             }

@@ -80,6 +80,7 @@ impl Gaps {
         }
         let earlier = (now.time < self.suspect_until).then(|| self.age(now.time));
         (self.seen_at, self.length) = (now.time, lag.max(absence.max(earlier).unwrap_or_default()));
+        core.note_gap(now.time);
         // The kernel may have accepted a connection that the driver has yet to.
         self.opened_before = now.time + lease;
         self.suspect_until = self.suspect_until.max(now.time + lease + lag.min(MAX_RESEND_DELAY));

@@ -91,12 +91,14 @@ impl Turn<'_> {
         self.is_overdue.then_some(self.now.time)
     }
 
-    /// How long ago the current command may have been sent.
+    /// How long ago the current command may have been sent, if a gap has held it up. Otherwise zero.
     pub fn command_age(&mut self) -> Duration {
         let since_arrival = (self.now.time + self.config.op_timeout) - self.due;
         let since_gap = self.is_backlog.then(|| self.gaps.age(self.now.time));
         // A pause since the latest poll is not yet known as a gap.
-        since_arrival.max(since_gap.max(self.core.absence(self.now)).unwrap_or_default())
+        since_gap
+            .max(self.core.absence(self.now))
+            .map_or(Duration::ZERO, |it| it.max(since_arrival))
     }
 
     #[inline]
