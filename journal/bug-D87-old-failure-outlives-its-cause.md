@@ -14,4 +14,4 @@ Node 1's syncs fail from 1.5 s to 4.8 s, and its last such failure reaches the o
 **Without mirrors.** Neither piece of code knows of mirrors, so it should happen without them, whenever a refill is long. That is only argued: in two small stories without mirrors, the copy was well within a second of its disk.
 
 **Fix.** A copy that is open, can be written and waits for a refill is pardoned a failure that is 3 s old. That happens once until the copy works, so a disk that fails every refill is still condemned.
-The seed passes as it is. `a_copy_that_awaits_a_refill_is_pardoned_an_old_failure_but_only_once` in `crates/log/tests/repairs.rs` has both halves.
+The seed passed as it was, and [a story](941-three-checks-made-stricter.md) has since taken its place. `a_copy_that_awaits_a_refill_is_pardoned_an_old_failure_but_only_once` in `crates/log/tests/repairs.rs` has both halves.

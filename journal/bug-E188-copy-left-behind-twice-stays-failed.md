@@ -14,4 +14,4 @@ and ten seconds after the last fault the cluster is not healthy. An earlier comm
 [640](640-refills-under-writes-that-cannot-wait.md) has the options, the wrong guesses and the cost.
 
 **Tests.** The simulator's story `a_copy_that_is_catching_up_is_not_left_behind_again_by_writes_that_cannot_wait`, the log's `catch_up.rs`, and the worker's `a_refills_window_grows_with_the_logs_queue_to_four_times_its_size`.
-The story held in each of 40 seeds, and failed in each without the fix. `E188_a_copy_that_is_left_behind_twice_stays_failed.py` runs the first seed, and the sweeps skip none any more.
+The story held in each of 40 seeds, and failed in each without the fix. The sweeps run the first seed, and skip none any more.

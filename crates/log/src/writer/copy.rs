@@ -403,6 +403,7 @@ impl Follower {
             (self.trouble, self.may_be_pardoned) = (None, true);
         } else if is_old
             && self.may_be_pardoned
+            && !planted("blame a copy until its refill ends")
             && self.stream().is_some_and(|it| it.floor.is_none())
         {
             (self.trouble, self.may_be_pardoned) = (None, false);

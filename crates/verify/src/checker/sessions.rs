@@ -272,9 +272,11 @@ impl Checker<'_> {
         let (Ask::Stray(id), &Outcome::Value(stray)) = (event.ask, &event.outcome) else { return };
         let op = self.op(self.find(id).expect("a stray attempt is of a recorded operation"));
         let Some((replied, value)) = op.answer.filter(|_| op.action.is_write()) else { return };
-        // Far past the memory limit, `OOM` leaves no receipt. Another chain may then give the name an outcome.
+        // Far past the memory limit, `OOM` leaves no receipt. Another chain may then give the name an outcome,
+        // which every later attempt must get.
         let naming = self.history.workload.naming(id);
-        if stray == Value::OutOfMemory && matches!(naming, Naming::Repeated | Naming::Contested) {
+        let is_shared = matches!(naming, Naming::Repeated | Naming::Contested);
+        if stray == Value::OutOfMemory && is_shared && event.sent <= replied {
             return;
         }
         // The number of a write that was lost may since have gone to the same command.

@@ -452,6 +452,28 @@ fn a_late_attempt_at_a_lost_write_may_get_only_the_reply_of_the_same_command_sen
 }
 
 #[test]
+fn an_attempt_at_a_named_chain_may_get_oom_only_until_it_has_an_outcome() {
+    guards(Rule::ExactlyOnce, &[Token], |s, broken| {
+        s.history.workload =
+            Workload::new(1, 1).with(Extras { has_chains: true, ..Extras::default() });
+        let workload = &s.history.workload;
+        s.unused = (0..2000).map(|_| workload.draw(ShardId(0))).collect();
+        let is_fit = |&op: &OpId| {
+            workload.naming(op) == Naming::Repeated
+                && workload.steps(op).iter().any(|it| it.action == Set)
+        };
+        let chain = std::iter::repeat_with(|| workload.draw_chain()).find(is_fit).unwrap();
+        let keys = workload.steps(chain).into_iter().map(|step| step.key);
+        s.history.final_reads.extend(keys.map(|key| FinalRead { key, values: Vec::new() }));
+        s.say(0, Ask::Do(chain), Outcome::Dropped);
+        let mut attempts =
+            [(Ask::Stray(chain), Value::OutOfMemory), (Ask::Retry(chain), Insufficient)];
+        attempts.rotate_left(usize::from(broken));
+        attempts.into_iter().for_each(|(ask, value)| s.say(0, ask, Outcome::Value(value)));
+    });
+}
+
+#[test]
 fn what_got_tryagain_never_runs() {
     guards(Rule::NotExecuted, &[Token], |s, broken| {
         let [push] = s.on_one_key([Push]);

@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, WorldLine};
-use tidemark_node::OnCrash;
 use tidemark_proto::Trust;
 use tidemark_worker::Tuning;
 
 use super::long_jobs::{guards_against, play_until};
 use super::repairs::{black_out, copies_on};
 use super::{allow_rollbacks, cluster_with, play, status, worker_on};
-use crate::sim::Campaign;
 use crate::sim::env::OPERATOR_HOST;
 use crate::sim::players::auditor::Auditor;
 use crate::sim::run::{await_health, finish, settle};
@@ -174,20 +172,4 @@ fn the_only_copy_is_left_as_it_is_while_it_cannot_be_read() {
         world.env.history.faults[0].ended = world.env.now;
         finish(world).unwrap();
     }
-}
-
-/// The disk heals at 4.8 s, and the status is read eleven seconds later.
-#[test]
-fn a_copy_is_not_blamed_for_a_failure_that_has_passed() {
-    let campaign = Campaign {
-        on_crash: OnCrash::Rollback,
-        has_mirrors: true,
-        has_cluster_clients: true,
-        has_chains: true,
-        ..Campaign::default()
-    };
-    let results = campaign.run(34402..34403);
-    let is_blamed = results.failures.values().any(|it| it.contains("simulated fsync failure"));
-    assert!(!is_blamed, "{results}");
-    assert!(results.failures.is_empty(), "{results}");
 }

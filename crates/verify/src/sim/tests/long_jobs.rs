@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidemark_dpr::{NodeId, ShardId, WorldLine, probe};
 use tidemark_log::{Limits, SharedLogLimits, Volume};
-use tidemark_proto::Phase;
+use tidemark_proto::{CopyState, Phase};
 use tidemark_worker::{STAMP_FILE, Tuning};
 
 use super::repairs::black_out;
@@ -98,6 +98,37 @@ pub(super) fn play_to_path(world: &mut World, path: &str) {
         play(world, 1);
         probe::times_reached(path) > before
     }));
+}
+
+#[test]
+fn a_copy_is_not_blamed_for_a_failure_that_has_passed() {
+    guards_against("blame a copy until its refill ends", |seed| {
+        let world = &mut cluster_with(seed, 3, 2, 1, |shape| {
+            one_large_shard(shape);
+            shape.retune = |_| {
+                let slow = slow_snapshots();
+                Tuning { log: Limits { retained_bytes: 0, ..slow.log }, ..slow }
+            };
+        });
+        play(world, GROW_MS);
+        let host = (usize::from(status(world).shards[0].placement.owner.0) + 1) % 3;
+        let state = |world: &World| {
+            let mut copies = status(world).shards[0].state.iter().flat_map(|it| &it.copies);
+            copies.find(|it| usize::from(it.node.0) == host).map(|it| it.state.clone())
+        };
+        world.env.machines[host].disk.fail_syncs(true);
+        play(world, 2000);
+        assert!(matches!(state(world), Some(CopyState::Failed(_))), "{:?}", state(world));
+        let machine = &mut world.env.machines[host];
+        machine.disk.fail_syncs(false);
+        machine.disk_delay = Duration::from_millis(180);
+        play(world, 5000);
+        match state(world) {
+            Some(CopyState::Refilling) => finish_quickly(world),
+            Some(CopyState::Failed(why)) => Err(format!("five seconds later: {why}")),
+            other => panic!("the refill was to last longer: {other:?}"),
+        }
+    });
 }
 
 #[test]

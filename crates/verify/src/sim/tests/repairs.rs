@@ -13,6 +13,7 @@ use super::long_jobs::guards_against;
 use super::{allow_rollbacks, cluster, cluster_with, play, status, worker_on};
 use crate::history::Fault;
 use crate::sim::run::{await_health, finish, note_fault, settle};
+use crate::sim::shape::Shape;
 use crate::sim::world::World;
 
 /// An idle cluster's disks are harmed one after another, and at last it loses power.
@@ -87,33 +88,45 @@ pub(super) fn copies_on(world: &World, host: usize) -> usize {
     copies.filter(|&&node| node == NodeId(host as u16)).count()
 }
 
+/// Returns whether the cluster was healthy at each look from 17 to 20 s after a disk went bad.
+fn spoil_a_disk(seed: u64, coordinators: usize, adjust: impl FnOnce(&mut Shape)) -> Vec<bool> {
+    let world = &mut cluster_with(seed, 4, 2, coordinators, adjust);
+    let (host, mut looks) = (seed as usize / 2, Vec::new());
+    assert!(copies_on(world, host) > 0);
+    let machine = &mut world.env.machines[host];
+    match seed % 2 {
+        0 => machine.disk.set_full(true),
+        _ => machine.disk_stalled_until = world.env.now + Duration::from_secs(25),
+    }
+    play(world, 17_000);
+    // An embedded store freezes with node 0's disk. Then nothing can be decided until it thaws.
+    if (seed, coordinators) == (1, 1) {
+        play(world, 8000);
+        world.env.history.faults[0].ended = world.env.now;
+    } else {
+        for _ in 0..30 {
+            play(world, 100);
+            assert_eq!(copies_on(world, host), 0, "{:?}", status(world));
+            looks.push(status(world).healthy);
+        }
+    }
+    world.env.machines[host].disk.heal();
+    finish(world).unwrap();
+    looks
+}
+
 #[test]
 fn a_disk_that_stays_full_or_frozen_loses_its_copies_and_shards_with_no_rollback() {
     for (seed, coordinators) in (0..8).flat_map(|seed| [(seed, 1), (seed, 3)]) {
-        let world = &mut cluster_with(seed, 4, 2, coordinators, |_| {});
-        let host = seed as usize / 2;
-        assert!(copies_on(world, host) > 0);
-        let machine = &mut world.env.machines[host];
-        match seed % 2 {
-            0 => machine.disk.set_full(true),
-            _ => machine.disk_stalled_until = world.env.now + Duration::from_secs(25),
+        let looks = spoil_a_disk(seed, coordinators, |_| {});
+        if looks.contains(&false) {
+            // With the smallest limits, a sound copy is now and then left behind and refilled.
+            assert!(looks.contains(&true), "seed {seed}: {looks:?}");
+            let looks = spoil_a_disk(seed, coordinators, |shape| {
+                shape.retune = |drawn| Tuning { log: Limits::default(), ..drawn };
+            });
+            assert!(!looks.contains(&false), "seed {seed}, with the usual limits: {looks:?}");
         }
-        // With the smallest limits, a sound copy is now and then left behind and refilled.
-        play(world, 17_000);
-        let mut was_mended = false;
-        for _ in 0..6 {
-            play(world, 500);
-            was_mended |= status(world).healthy && copies_on(world, host) == 0;
-        }
-        // An embedded store freezes with node 0's disk. Then nothing can be decided until it thaws.
-        if (seed, coordinators) == (1, 1) {
-            play(world, 5000);
-            world.env.history.faults[0].ended = world.env.now;
-        } else {
-            assert!(was_mended && copies_on(world, host) == 0, "{:?}", status(world));
-        }
-        world.env.machines[host].disk.heal();
-        finish(world).unwrap();
     }
 }
 
