@@ -11,7 +11,7 @@ The next leader gives every node ten seconds to bring its saved reports, [as the
 
 ## Read by someone else
 
-They found this change sound, and read the round's other changed tests too. These are still to be tightened:
+They found this change sound, and read the round's other changed tests too. These have [since been tightened](941-three-checks-made-stricter.md):
 
 - The checker excuses any stray `OOM` of a repeated name (`checker/sessions.rs`), even one that was sent after the outcome.
 - The story of a disk that stays full takes one healthy sample in six, so a cluster that flaps would pass.

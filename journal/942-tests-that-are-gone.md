@@ -3,11 +3,11 @@
 **Question.** 49 Rust tests of that commit have no test of the same name. Has each a successor that is as strict, or has its mechanism gone?
 Someone who removed none of them found each commit with `git log -S`, and read its account and its new tests. Where that left a doubt, they compared the tests' bodies.
 
-**Result.** One could still be played, and has no successor yet. Two successors ask for less, on purpose. One mechanism, which only writes to the log, is tested in part.
+**Result.** One could still be played, and is back. Two successors ask for less, on purpose. One mechanism, which only writes to the log, is tested in part.
 
 | Commit | Gone | Now | Verdict |
 | --- | --- | --- | --- |
-| 5d68e52b, [simple steps](760-simple-steps.md) | `a_debits_short_deadline_does_not_refuse_its_chain` | None | **Missing.** No test asks that such a chain passes its check. `RPUSH` and `PERSIST` could replace its steps |
+| 5d68e52b, [simple steps](760-simple-steps.md) | `a_debits_short_deadline_does_not_refuse_its_chain` | The same, with simple steps | **Restored.** No test asked that such a chain passes its check |
 | | `a_command_is_refused_if_and_only_if_its_arguments_are_wrong…` | `a_step_is_refused_if_and_only_if…` | As strict. It excuses 4 errors, and not 14 |
 | | `a_key_that_a_chain_needs_expires_only_once…`, `a_key_that_a_step_needs_is_not_even_removed` | `an_earlier_releases_step_has_its_shard_to_itself_and_its_key_does_not_expire` | Only an earlier release's chain needs a key to exist |
 | | `a_chain_is_refused_if_any_draw_of_its_spop…`, `nobody_changes_whether_a_step_sets…`, `others_add_only_so_much_to_a_key_that_a_step_will_trim` | `every_command_is_a_simple_step_or_refuses_its_chain_whole` | Those steps are refused |

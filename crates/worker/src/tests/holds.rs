@@ -156,6 +156,14 @@ fn only_a_write_that_could_fail_a_step_or_a_pay_back_waits_for_the_chain() {
 }
 
 #[test]
+fn a_debits_short_deadline_does_not_refuse_its_chain() {
+    let mut bank = Bank::new();
+    bank.call("set {a}quota 5 px 500");
+    assert_whole(bank.chain("debit {a}quota 1;rpush {a}loot sword"));
+    assert_whole(bank.chain("debit {a}quota 1;persist {a}quota"));
+}
+
+#[test]
 fn nobody_uses_up_the_range_that_a_step_needs() {
     let (huge, last) = (4 * 10i64.pow(18), u64::MAX);
     for (setup, steps, rival) in [
