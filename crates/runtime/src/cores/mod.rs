@@ -28,7 +28,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use self::claim::Claim;
 pub use self::permit::PollingPermit;
 use self::placement::{CORES_PER_FREE_CORE, Core, CoreId, Loop, Placement};
-pub use self::slice::{mark_as_background, mark_as_brief, shorten_time_slice};
+pub use self::slice::{mark_as_background, mark_as_brief, set_slice, become_idle, shorten_time_slice};
 use self::usage::{CoreTimes, Thread, ThreadTimes};
 
 /// A smaller machine, or a smaller CPU quota, has no cores to set apart.
@@ -135,6 +135,9 @@ impl State {
         self.pin(&before);
         let polling = self.threads.iter().zip(&self.loops).filter(|(_, it)| it.may_poll);
         polling.filter_map(|((thread, _), _)| thread.as_main()).for_each(permit::grant);
+        let all = tidemark_dpr::live::live(1);
+        static WAS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+        has_new_threads |= WAS.swap(all, std::sync::atomic::Ordering::Relaxed) != all;
         let background = background.map_or(self.allowed, set_of);
         if std::mem::replace(&mut self.background, background) != background || has_new_threads {
             let threads = self.processes.iter().flat_map(|&(pid, _)| Thread::all_of(pid));
@@ -148,7 +151,12 @@ impl State {
                     thread.set_affinity(&background);
                 } else if thread.is_brief() {
                     thread.set_affinity(&brief);
+                } else if thread.read("comm").is_none_or(|it| !it.starts_with("disk-idle")) {
+                    thread.set_affinity(if all == 1 { &brief } else { &self.allowed });
                 }
+            }
+            for ((thread, _), it) in self.threads.iter().zip(&self.loops).filter(|(_, it)| it.core.is_none()) {
+                thread.set_affinity(if all == 1 && it.running < 0.1 { &brief } else { &self.allowed });
             }
             // This thread is brief too. A refusal only costs time.
             let _ = sched_setaffinity(None, &brief);

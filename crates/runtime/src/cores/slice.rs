@@ -50,6 +50,19 @@ pub fn mark_as_background() {
     unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &priority) };
 }
 
+pub fn set_slice(ns: u64) {
+    thread_local!(static NOW: std::cell::Cell<u64> = const { std::cell::Cell::new(1) });
+    if NOW.replace(ns) != ns && let Some(mut wanted) = attributes(0) {
+        wanted.sched_runtime = ns;
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const wanted, 0) };
+    }
+}
+
+pub fn become_idle() {
+    let priority = libc::sched_param { sched_priority: 0 };
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &priority) };
+}
+
 pub(super) fn is_background(thread: u32) -> bool {
     attributes(thread).is_some_and(|it| it.sched_policy == libc::SCHED_BATCH as u32)
 }

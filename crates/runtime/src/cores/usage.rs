@@ -70,7 +70,7 @@ impl Thread {
         }
     }
 
-    fn read(&self, file: &str) -> Option<String> {
+    pub fn read(&self, file: &str) -> Option<String> {
         fs::read_to_string(format!("/proc/{}/task/{}/{file}", self.process, self.id)).ok()
     }
 }

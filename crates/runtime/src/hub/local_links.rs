@@ -75,6 +75,9 @@ impl LocalLinks {
         if self.keys.is_empty() || timeout == Some(Duration::ZERO) {
             return poller.wait(timeout, ready);
         }
+        if !self.peers.is_empty() && tidemark_dpr::live::live(6) > 0 {
+            return poller.wait(timeout.into_iter().chain([Duration::from_millis(40)]).min(), ready);
+        }
         let nap = self.naps_until.and_then(|until| until.checked_duration_since(Instant::now()));
         let timeout = [timeout, nap].into_iter().flatten().min();
         let may_sleep = self.begin_wait(connections, nap.is_some());

@@ -85,6 +85,7 @@ impl Warm {
     fn extend(mut self, read: impl FnOnce(Apply) -> bool) -> Option<Warm> {
         let mut apply = |payload: &[u8]| {
             self.applied_bytes += payload.len() as u64;
+            if tidemark_dpr::live::live(2) == 1 { std::thread::yield_now(); }
             self.recovered.apply(payload)
         };
         read(&mut apply).then_some(())?;

@@ -117,7 +117,7 @@ impl Followers {
         if now < self.step_at || !cx.is_admitted() {
             return;
         }
-        self.step_at = now + STEP_EVERY;
+        self.step_at = now + Duration::from_millis(tidemark_dpr::live::or(5, STEP_EVERY.as_millis() as u64));
         self.give_way(cx);
         let Context { view, config, disk, garbage, is_stopping, .. } = cx;
         let view = view.as_ref().expect("it is admitted");

@@ -169,6 +169,34 @@ impl Pool {
 
 /// A job that can wait gets a thread of its own, since a priority that is given up cannot be had back.
 fn run(disk_job: DiskJob) -> Finished {
+    tidemark_runtime::cores::set_slice(tidemark_dpr::live::live(3) * 1000);
+    if !disk_job.can_wait() && disk_job.follows() {
+        use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+        static IDLE: std::sync::LazyLock<Sender<(DiskJob, CpuSet, Sender<Finished>)>> = std::sync::LazyLock::new(|| {
+            let (ask, jobs) = channel::<(DiskJob, CpuSet, Sender<Finished>)>();
+            start("disk-idle", move || {
+                tidemark_runtime::cores::become_idle();
+                for (job, cores, answer) in jobs {
+                    let _ = sched_setaffinity(None, &cores);
+                    let _ = answer.send(job.run());
+                }
+            });
+            ask
+        });
+        let began = Instant::now();
+        let finished = match tidemark_dpr::live::live(4) {
+            0 => disk_job.run(),
+            mode => {
+                let mut cores = sched_getaffinity(None).unwrap();
+                if mode == 2 { (0..32).for_each(|it| cores.set(it)); }
+                let (answer, answers) = channel();
+                IDLE.send((disk_job, cores, answer)).unwrap();
+                answers.recv().unwrap()
+            }
+        };
+        tidemark_dpr::live::cell(32).fetch_max(began.elapsed().as_millis() as u64, Ordering::Relaxed);
+        return finished;
+    }
     if !disk_job.can_wait() {
         return disk_job.run();
     }

@@ -128,6 +128,8 @@ impl DiskJob {
         }
     }
 
+    pub fn follows(&self) -> bool { matches!(self.0, Kind::Advances(_)) }
+
     pub fn run(self) -> Finished {
         Finished(match self.0 {
             Kind::Shard { lane, shard, mut disk, tasks, must_file } => {
