@@ -19,6 +19,7 @@ import cluster
 import commands
 import features
 import libraries
+import machine_failures
 import main_job
 import plot
 import rates
@@ -40,7 +41,7 @@ def draw():
 
 
 def everything():
-    """all of the above but `baseline`, `peaks`, `without`, `stall` and `train`, in about an hour; writes latency.svg"""
+    """all of the above but `baseline`, `peaks`, `without`, `machine-failures`, `stall` and `train`, in about an hour; writes latency.svg"""
     machine()
     for_plot = io.StringIO()
     with contextlib.redirect_stdout(for_plot):
@@ -65,7 +66,7 @@ OTHERS = [
     *(libraries.client, libraries.programs, libraries.python_and_typescript, features.features),
 ]
 PARTS = [machine, rates.sweep, rates.redis, rates.echo, rates.baseline, rates.peaks, rates.without, *OTHERS]
-PARTS += [archive.archive, commands.commands, recovery.stall, training.train, draw, everything]
+PARTS += [archive.archive, commands.commands, machine_failures.machine_failures, recovery.stall, training.train, draw, everything]
 
 
 def parse(word):
