@@ -2,7 +2,7 @@
 import mmap, os, random, statistics as st, sys, time
 sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/../scripts/performance")
 import rates, rig
-NAMES = "stay all yield slice idle step gw poll pace a b c d e".split()
+NAMES = "stay all yield slice idle step gw poll pace cap hurry full pollfor".split()
 client, rate, seg, skip, cycles, *arms = sys.argv[1:]
 rate, seg, skip = float(rate), float(seg), float(skip)
 order = [a for _ in range(int(cycles)) for a in random.sample(arms, len(arms))]
