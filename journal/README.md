@@ -386,6 +386,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 991 | [The earlier scripts, an upgrade and a fresh clone](991-the-scripts-an-upgrade-and-a-fresh-clone.md) |
 | 992 | [A shorter manual](992-a-shorter-manual.md) |
 | 993 | [The new mechanisms, staged by someone who did not write them](993-staging-the-new-mechanisms.md) |
+| 994 | [Fresh seeds](994-fresh-seeds.md) |
 
 ## Bugs
 
