@@ -37,7 +37,7 @@ Before the last row, 567 faults came amid followers, and 133 took the leader's m
 | --- | --- | --- |
 | P12 | One scripted case | Known: [E3](bug-E3-one-stalled-disk.md) |
 | P43 | Both runs with full disks | Known: [E59](bug-E59-expired-key-on-a-full-disk.md) |
-| P38, P85 | One read got `CLUSTERDOWN` from a worker that had committed a write 1.3 s earlier, amid a burst of short cuts and pauses, on 799a1746 | **New, and not filed,** since it came too late for a test. By reading, the gateway counts from when its view was last confirmed, and the contract from when it last heard the cluster. The read did not run |
+| P38, P85 | One read got `CLUSTERDOWN` from a worker that had committed a write 1.3 s earlier, amid a burst of short cuts and pauses, on 799a1746 | **New: [E500](bug-E500-short-pauses-add-up-to-clusterdown.md).** By reading, the gateway counts from when its view was last confirmed, and the contract from when it last heard the cluster. The read did not run |
 | P79 | One popped job was lost. Its `BLPOP` got `INDOUBT` while every disk was frozen, and the gateway lost power within 2 s | [A stated limit](../docs/clients.md#blocking-commands) |
 | P19, P79 | Once, a later pop got an older job. A pop on that queue had just got `INDOUBT` | We take it for that pop's element, pushed back as the manual says. We left both rules strict |
 | A durable write takes tens of milliseconds | The median was 0.1 to 0.43 s in a third of the runs | The loaded machine. No quiet run confirms that |
@@ -60,6 +60,8 @@ For our own mistakes, each after a failure:
 - **With wrong clocks, 50 steps of `CHAIN ONCE`s ran twice.** Their keys lived an hour or two, and clocks jumped by two days, so the contract allows it. Keys now live for over eleven days, and the next run held.
 - **With one copy, the archive had a gap whenever the only disk was swapped for a while.** The contract allows that, and it was reported each time. Shapes with an archive now keep their only disks, and fill none, so that any gap fails.
 - A clean stop is not blamed for a `CHAIN ONCE` that a later attempt ran. One that follows an error after `SESSION BEGIN` may get `HALTED`.
+
+Someone else read these changes, and the mended scripts of [991](991-the-scripts-an-upgrade-and-a-fresh-clone.md), and found none unsound. The long-lived keys leave expiry untested, and the kept disks leave gaps untested. The excuse for `HALTED` accepts an error anywhere in the same send, and should need an earlier one.
 
 ## Not reached
 

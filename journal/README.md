@@ -1148,3 +1148,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | B541 | [In a flood and an outage, a pipeline that has written is left in silence](bug-B541-a-queued-pipeline-is-left-in-silence.md) |
 | D340 | [A full link looks like a dead machine under a short lease](bug-D340-full-link-under-a-short-lease.md) |
 | E570 | [After a rollback, a sound copy can be called damaged](bug-E570-sound-copy-called-damaged.md) |
+| E500 | [A run of short pauses gives `CLUSTERDOWN` too soon](bug-E500-short-pauses-add-up-to-clusterdown.md) |

@@ -17,7 +17,7 @@ The window held 16,384 commands. Under 22,000 a second it takes longer than that
 | 100 or 200 | 3,000 | None | 0 | 0 | Not run | 2,000 |
 
 At 50,000 a second the old window recovered within 2 s. In the second row the rate is back 2 s after the stall, but 4% of commands still fail from the sixth second to the ninth.
-The test first asked for no errors then, and failed. It asks for under a tenth.
+The test first asked for no errors then, and failed. It asks for under a tenth, and its first demand is a test of its own, which is expected to fail.
 
 **Why the last two were not kept.** Both also shrink the window or the shares while one shard hangs, and so slow the connections that do not use it. And while nothing finishes, one window is let in each half second.
 At 1,024, the last of 10,000 connections would hear nothing for 5 s, and a stock client would send its pipeline again. That was argued, and not run.
@@ -27,4 +27,4 @@ A window for each shard would tell a slow cluster from a hung shard.
 
 **Work-round.** Keep pipelines of slow commands short, or raise `op_timeout_ms`. The gateway recovers when the flood ends.
 
-**Tests.** In `crates/gateway/tests/gateway/flood.rs`, `a_flood_on_a_slow_cluster_recovers_from_an_outage` guards the change, and `a_flood_on_a_very_slow_cluster_is_only_slowed` is expected to fail.
+**Tests.** In `crates/gateway/tests/gateway/flood.rs`, `a_flood_on_a_slow_cluster_recovers_from_an_outage` guards the change, and `a_flood_on_a_slow_cluster_fails_nothing_once_it_has_recovered` and `a_flood_on_a_very_slow_cluster_is_only_slowed` are expected to fail.

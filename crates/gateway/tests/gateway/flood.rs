@@ -128,8 +128,8 @@ fn a_flood_fails_nothing_when_the_cluster_slows_to_a_third() {
     assert!(rates.iter().all(|&rate| rate > 0));
 }
 
-#[test]
-fn a_flood_on_a_slow_cluster_recovers_from_an_outage() {
+/// Results and errors a second, from six seconds after a stall of a worker that runs 15,000.
+fn rates_after_an_outage() -> (usize, usize) {
     let mut flood = Flood::new();
     let ids = flood.add(1000, Port::Durable, "{b}");
     for (work_per_step, seconds) in [(150, 5), (0, 4), (150, 6)] {
@@ -137,10 +137,22 @@ fn a_flood_on_a_slow_cluster_recovers_from_an_outage() {
         flood.run(seconds, &ids);
     }
     let errors = flood.errors;
-    let rate: usize = flood.run(3, &ids).iter().sum();
+    let rate = flood.run(3, &ids).iter().sum();
+    (rate, (flood.errors - errors).div_ceil(3))
+}
+
+#[test]
+fn a_flood_on_a_slow_cluster_recovers_from_an_outage() {
+    let (rate, errors) = rates_after_an_outage();
     assert!(rate >= 12_000, "{rate} a second, of 15,000");
-    let errors_a_second = (flood.errors - errors) / 3;
-    assert!(errors_a_second < rate / 10, "{errors_a_second} errors a second");
+    assert!(errors < rate / 10, "{errors} errors a second");
+}
+
+#[test]
+#[should_panic(expected = "open bug D540:")]
+fn a_flood_on_a_slow_cluster_fails_nothing_once_it_has_recovered() {
+    let (_, errors) = rates_after_an_outage();
+    assert!(errors == 0, "open bug D540: {errors} errors a second");
 }
 
 #[test]

@@ -151,6 +151,20 @@ fn a_gateway_that_wakes_asks_before_it_sends_anyone_away() {
 }
 
 #[test]
+#[should_panic(expected = "open bug E500:")]
+fn a_gateway_that_hears_its_cluster_between_short_pauses_sends_nobody_away() {
+    let mut rig = rig();
+    let id = connect_cluster_client(&mut rig);
+    for _ in 0..6 {
+        rig.pass_ms(LEASE_MS + 100);
+        rig.confirm();
+        rig.turn();
+    }
+    let reply = rig.say(id, "GET a");
+    assert!(!reply.contains("CLUSTERDOWN"), "open bug E500: {reply}");
+}
+
+#[test]
 fn a_watched_transaction_is_never_sent_away() {
     let mut rig = rig();
     let id = connect_cluster_client(&mut rig);
