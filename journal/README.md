@@ -364,6 +364,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 922 | [The main job in turn with 17b4b48b, with followers](922-the-main-job-with-followers.md) |
 | 923 | [A gap between blocks, and where background threads run](923-a-gap-between-blocks.md) |
 | 924 | [Each target of the main job, and what stops it](924-each-target-of-the-main-job.md) |
+| 925 | [The last timings](925-the-last-timings.md) |
 | 930 | [Followers by default](930-followers-by-default.md) |
 | 931 | [A stricter check of followers, and urgent refills first](931-a-stricter-check-and-urgent-refills.md) |
 | 950 | [A library for Go](950-go-library.md) |
