@@ -11,8 +11,8 @@
 use std::sync::LazyLock;
 
 /// Raised by any change that an older process would misread.
-const PROTOCOL: u16 = 16;
-/// The one before has another view, and other messages about the archive.
+const PROTOCOL: u16 = 17;
+/// The one before has other requests, and other reports of faults.
 const SPEAKS_PREVIOUS: bool = false;
 
 #[derive(Clone, Debug)]
@@ -35,7 +35,7 @@ impl Release {
         &THIS
     }
 
-    /// Lets a test have a release that does not exist yet, with `TIDEMARK_STAND_IN="0.5.0 16 true"`.
+    /// Lets a test have a release that does not exist yet, with `TIDEMARK_STAND_IN="0.6.0 18 true"`.
     /// A release build ignores it.
     fn stand_in() -> Option<Release> {
         let text = std::env::var("TIDEMARK_STAND_IN").ok().filter(|_| cfg!(debug_assertions))?;
