@@ -760,6 +760,16 @@ out of service, and E breaks another promise. Those that are still open are also
 | C31 | [`import` sends the source's password in the clear to a TLS master, if the replica hides its settings](bug-C31-import-sends-password-if-config-is-hidden.md) |
 | C32 | [`up` serves protected data to anyone if it is run again without its password](bug-C32-up-again-drops-its-protection.md) |
 | C36 | [A user with `-chain` can still queue a chain](bug-C36-queued-chain-passes-the-rule.md) |
+| C690 | [With users and no password, a stranger may `FLUSHALL`](bug-C690-named-users-guard-nothing-without-a-password.md) |
+| C691 | [A deleted user logs in at the next node](bug-C691-a-deleted-user-logs-in-at-the-next-node.md) |
+| C692 | [`up` opens guarded data once `cluster.toml` is gone](bug-C692-up-opens-its-data-once-its-note-is-gone.md) |
+| C693 | [A copy of a cluster edits the original's users](bug-C693-a-copy-of-a-cluster-edits-the-originals-users.md) |
+| C694 | [A token opens a database that its user may not select](bug-C694-a-token-opens-a-database-that-its-user-may.md) |
+| C695 | [`MONITOR` shows a token's commands from such a database](bug-C695-monitor-shows-a-tokens-commands-from-a-forbidden-database.md) |
+| C696 | [A write that waits out an outage keeps its old rights](bug-C696-a-write-that-waits-out-an-outage-keeps-its.md) |
+| C697 | [An order's key shows balances that its reader may not see](bug-C697-an-orders-key-shows-balances-that-its-reader-may.md) |
+| C698 | [A password in an etcd URL reaches the log, `status` and the page](bug-C698-a-password-in-an-etcd-url-reaches-the-log.md) |
+| C699 | [A slip in the config logs a secret](bug-C699-a-slip-in-the-config-logs-a-secret.md) |
 | D1a | [Some shards were never compacted](bug-D1a-shards-never-compacted.md) |
 | D1b | [A copy that stalled at times missed every snapshot, and filled its disk](bug-D1b-stalling-copy-never-compacted.md) |
 | D1c | [Every rollback abandoned a snapshot](bug-D1c-rollback-abandons-snapshot.md) |
@@ -1141,12 +1151,133 @@ out of service, and E breaks another promise. Those that are still open are also
 | B380 | [A busy gateway wakes, and runs an abandoned write](bug-B380-a-busy-gateway-runs-an-abandoned-write.md) |
 | B381 | [A paced pipeline runs twice](bug-B381-a-paced-pipeline-runs-twice.md) |
 | A380 | [A write that passed a late etcd is lost unnoticed](bug-A380-a-write-that-passed-a-late-etcd.md) |
+| A600 | [One machine dies. A debit that was called committed is lost, its credit survives, and the session is never told](bug-A600-a-committed-debit-is-lost-when-a-stream-begins.md) |
+| A603 | [A half-failed zone's gateways drag every shard into it, and its loss takes them all](bug-A603-cut-off-gateways-drag-every-shard-into-their-failing.md) |
+| A604 | [A half-failed zone confirms writes alone, and they go with it](bug-A604-a-zone-that-fails-by-halves-takes-confirmed-writes.md) |
+| A610 | [With one copy, damage that a migration finds is not repaired, and a clean restart then loses the shard](bug-A610-damage-that-a-migration-finds-is-not-repaired.md) |
+| A615 | [`accept no-etcd` overwrites etcd's note of later commits](bug-A615-etcds-note-of-later-commits-is-overwritten.md) |
+| A616 | [A refusal that rests on that note ends when etcd is emptied](bug-A616-a-refusal-that-rests-on-etcds-note-ends-with.md) |
+| A618 | [A busy gateway pauses within a turn](bug-A618-a-busy-gateway-that-pauses-within-a-turn-sends.md) |
+| A619 | [A gateway is cut from one node, but hears the leader](bug-A619-a-gateway-cut-from-one-node-sends-abandoned-writes.md) |
+| A620 | [A node starts while it is cut off](bug-A620-a-node-that-starts-cut-off-sends-abandoned-writes.md) |
+| A621 | [A paused worker has had no cluster client yet](bug-A621-a-paused-worker-runs-the-abandoned-writes-of-its.md) |
+| A622 | [A woken gateway sends queued writes while it looks for the hang-up](bug-A622-a-woken-gateway-sends-the-queued-writes-of-a.md) |
+| A623 | [It sends the rest of a long write](bug-A623-a-woken-gateway-sends-the-rest-of-an-abandoned.md) |
+| A624 | [It finishes a `FLUSHALL`](bug-A624-a-woken-gateway-finishes-an-abandoned-flush.md) |
+| A625 | [The Go library sends a write after its context has ended, and never hangs up](bug-A625-a-go-write-whose-context-has-ended-overwrites-a.md) |
+| A633 | [A pause of 0.3 s gives jobs to consumers that have left](bug-A633-a-short-pause-gives-jobs-to-consumers-that-have.md) |
+| A634 | [Jobs that nobody was given are lost with their gateway](bug-A634-a-job-that-nobody-was-given-is-lost-with.md) |
+| A635 | [A switchover loses them](bug-A635-a-switchover-loses-jobs-that-were-popped-for-nobody.md) |
+| A636 | [node-redis 6 drops a debit that waited 5 s, and sends its credit on the same session](bug-A636-node-redis-drops-a-debit-and-sends-its-credit.md) |
+| A637 | [With no fault, `tidemark restart` makes default ioredis commit without its `WATCH`](bug-A637-a-planned-restart-makes-ioredis-overwrite-confirmed-writes.md) |
+| A638 | [After a reload, rivals overflow a chain's credit, and its debit stands](bug-A638-a-reload-lets-rivals-overflow-a-chains-credit.md) |
+| A644 | [`promote` closes a healthy cluster unasked, and loses its last writes](bug-A644-promote-closes-a-serving-cluster-and-loses-its-writes.md) |
+| A645 | [A clean stop leaves confirmed writes out of the archive, in silence](bug-A645-a-clean-stop-leaves-confirmed-writes-out-of-the.md) |
+| A646 | [A replaced cluster that starts again confirms writes](bug-A646-a-replaced-cluster-that-starts-again-confirms-writes.md) |
+| A647 | [It never sees a mark that root wrote](bug-A647-the-old-cluster-never-sees-a-mark-that-root.md) |
+| A648 | [It never looks, if it may not write](bug-A648-a-cluster-that-may-not-write-never-sees-the.md) |
+| A649 | [On a store that ignores conditional writes, it overwrites the mark](bug-A649-a-store-that-ignores-conditions-leaves-both-clusters-open.md) |
+| A650 | [A rewind reopens a cluster that a switchover closed](bug-A650-a-rewind-reopens-a-cluster-that-a-switchover-closed.md) |
+| A651 | [A copy of a cluster takes over the original's archive](bug-A651-a-copy-of-a-cluster-takes-over-the-originals.md) |
+| A652 | [A follower that is run again refills a promoted cluster](bug-A652-a-follower-that-is-run-again-refills-a-promoted.md) |
+| A653 | [Pruning deletes files that are not the archive's, such as a backup](bug-A653-an-archive-deletes-files-that-are-not-its-own.md) |
+| A684 | [`import --overwrite` empties another cluster that has one of the config's addresses](bug-A684-an-import-empties-another-cluster-that-has-one-of.md) |
+| A685 | [An import from a replica deletes its only copy when the master restarts](bug-A685-an-import-from-a-replica-deletes-its-copy-when.md) |
+| A686 | [An import drops live keys if the source's clock is behind, and calls them verified](bug-A686-an-import-drops-live-keys-if-the-sources-clock.md) |
+| A687 | [0.3.0 opens upgraded disks, hides elements of lists, and then deletes them](bug-A687-the-earlier-release-opens-upgraded-disks-and-misreads-lists.md) |
 | B382 | [A running coordinator commits what an old disk lacks](bug-B382-a-running-coordinator-commits-what-an-old-disk-lacks.md) |
 | E380 | [A pipeline times out while its writes wait for a copy](bug-E380-a-paced-command-times-out-after-the-faults.md) |
 | B189 | [The page gives false figures in an outage](bug-B189-the-page-in-an-outage.md) |
 | D235 | [No probe tells a load balancer that a node is cut off](bug-D235-no-probe-for-a-cut-off-node.md) |
 | D540 | [A flood on a slow cluster gets little but errors](bug-D540-a-flood-of-slow-commands.md) |
 | B541 | [In a flood and an outage, a pipeline that has written is left in silence](bug-B541-a-queued-pipeline-is-left-in-silence.md) |
+| B601 | [A token's stale read on a suspended machine is called committed](bug-B601-a-tokens-stale-read-on-a-suspended-machine-is.md) |
+| B617 | [Without etcd, a standby coordinator serves the old history after the leader was shown later commits](bug-B617-a-standby-serves-on-after-the-leader-was-shown.md) |
+| B626 | [With no fault, an order that waits inside a gateway is paid twice](bug-B626-an-order-that-waits-inside-a-gateway-runs-twice.md) |
+| B627 | [One pause of a gateway runs a token's order twice](bug-B627-a-tokens-order-that-a-pause-holds-up-runs.md) |
+| B628 | [The native libraries resend an order after its key has expired](bug-B628-a-native-library-sends-an-order-after-its-key.md) |
+| B629 | [So does a paused Go service, and the cookbook's `once`](bug-B629-a-paused-go-service-resends-an-order-after-its.md) |
+| B630 | [A failover to a machine whose clock is ahead ends names early](bug-B630-one-wrong-clock-makes-an-order-run-twice.md) |
+| B631 | [So does a restore from a machine whose clock is behind](bug-B631-a-restore-from-a-machine-whose-clock-is-behind.md) |
+| B632 | [An open order's key reads as absent, so `SET … NX` cancels it and it still runs](bug-B632-an-order-that-was-cancelled-by-its-key-runs.md) |
+| B639 | [After a drain, GLIDE runs a batch on one key out of order](bug-B639-after-a-drain-glide-runs-a-batch-on-one.md) |
+| B640 | [The end of a halt puts redis-py in another database](bug-B640-the-end-of-a-halt-puts-redis-py-in.md) |
+| B641 | [Go's `Run` leaves half done an action that loops over `Map`](bug-B641-gos-run-refuses-an-action-that-loops-over-a.md) |
+| B642 | [Go calls a script that ran refused](bug-B642-go-calls-a-script-that-ran-refused.md) |
+| B643 | [A token's `RETRY` of an order gets an outcome after its `DO` got `OOM`](bug-B643-a-tokens-retry-of-an-order-gets-an-outcome.md) |
+| B654 | [`changes --after` skips changes once the store has lost its newest cuts](bug-B654-changes-skips-silently-after-the-store-has-lost-its.md) |
+| B655 | [`changes --to` gives part of its span](bug-B655-changes-up-to-a-time-that-is-not-archived.md) |
+| B656 | [One wrong clock freezes every later cut's time, so `--at` gives old data](bug-B656-one-wrong-clock-spoils-the-archive-for-good.md) |
 | D340 | [A full link looks like a dead machine under a short lease](bug-D340-full-link-under-a-short-lease.md) |
+| D605 | [The leader's machine loses one path and then dies, and the other two stop for good](bug-D605-a-leaders-machine-that-dies-by-halves-stops-the.md) |
+| D606 | [One cut between two zones piles every shard on the third, and all writes get `OOM`](bug-D606-a-cut-between-two-zones-piles-every-shard-on.md) |
+| D607 | [A leader that alone cannot reach etcd stops all writes for ten seconds](bug-D607-a-leader-cut-off-from-etcd-stops-all-writes.md) |
+| D608 | [With three members, a slow etcd counts as down for good](bug-D608-three-members-of-a-slow-etcd-are-never-heard.md) |
+| D611 | [A hung disk stays `healthy` and ready, so `restart` stops all service](bug-D611-a-restart-beside-a-disk-that-hangs-unseen-stops.md) |
+| D612 | [A shard that is in memory is taken from its only sound copy, for 14 s](bug-D612-a-loaded-shard-is-taken-from-its-only-sound.md) |
+| D613 | [A killed worker's shard goes to a follower whose disk hangs](bug-D613-a-killed-workers-shard-goes-to-a-follower-whose.md) |
+| D614 | [A drain hands a shard to a hung disk](bug-D614-a-drain-hands-a-shard-to-a-node-whose.md) |
+| D660 | [A complete standby cannot be opened once the archive is gone](bug-D660-a-standby-cannot-be-opened-once-the-archive-is.md) |
+| D661 | [A switchover that cannot write the archive closes both clusters, and cannot be undone](bug-D661-a-switchover-that-cannot-write-the-archive-cannot-be.md) |
+| D662 | [One 409 at the mark leaves both closed](bug-D662-a-conflict-at-the-mark-leaves-the-service-closed.md) |
+| D663 | [`promote` waits for ever on a follower that has lost the store](bug-D663-promote-waits-for-ever-on-a-follower-that-has.md) |
+| D664 | [A replaced cluster keeps its blocked clients and subscribers for ever](bug-D664-a-replaced-cluster-keeps-its-waiting-clients-for-ever.md) |
+| D665 | [`/ready` is 200 on closed clusters](bug-D665-closed-clusters-tell-the-load-balancer-that-they-are.md) |
+| D669 | [No upload may take 30 s, so one burst stops the archive for good, and a backup fails](bug-D669-a-slow-link-stops-the-archive-for-good.md) |
+| D670 | [A bucket's expiry rule stops the archive for good](bug-D670-an-expiry-rule-stops-the-archive-for-good.md) |
+| D671 | [A full archive is never pruned](bug-D671-a-full-archive-is-never-pruned.md) |
+| D672 | [One node that cannot reach the store holds up the whole archive](bug-D672-one-node-that-cannot-reach-the-store-stops-the.md) |
+| D673 | [One silent connection ends a restore](bug-D673-one-silent-connection-ends-a-restore.md) |
+| D674 | [The archiver panics if files go during its search](bug-D674-an-archiver-panics-when-files-go-during-its-search.md) |
+| D675 | [A slow archive holds deleted files open, and the cluster's writes stop](bug-D675-a-slow-archive-holds-deleted-files-and-stops-writes.md) |
+| D688 | [`restart` stops a node for a config or a certificate on which it cannot start](bug-D688-a-restart-with-other-shards-in-the-config-stops.md) |
+| D700 | [One `ACL SETUSER` writes a file that no node can read](bug-D700-acl-setuser-writes-a-file-that-no-node-can.md) |
+| D703 | [Finished chains fill the memory for good](bug-D703-finished-chains-fill-the-memory-for-good.md) |
+| D704 | [On many shards, chains stall every client](bug-D704-chains-on-many-shards-stall-every-read.md) |
+| D705 | [Chains stay half done while shards move](bug-D705-chains-stay-half-done-while-shards-move.md) |
+| D706 | [One crash on a small disk ends all writes for good](bug-D706-a-crash-on-a-small-disk-ends-all-writes.md) |
+| D707 | [Many small shards stop writing for good, on a disk with room](bug-D707-many-small-shards-stop-writing-on-a-disk-with.md) |
+| D708 | [Harmless writes to a busy key make its trades time out](bug-D708-harmless-writes-to-a-shop-make-its-trades-time.md) |
+| D710 | [Followers that give way keep the machine's memory](bug-D710-followers-that-give-way-keep-the-machines-memory.md) |
+| D711 | [A follower that lags makes a failover slower than a load](bug-D711-a-follower-that-lags-makes-a-failover-slower-than.md) |
+| D712 | [With followers, one fatal command kills workers on several nodes](bug-D712-a-fatal-command-kills-workers-on-every-node-that.md) |
+| D713 | [Renames during a backup stall their worker](bug-D713-renames-during-a-backup-stall-their-worker.md) |
+| D714 | [A log of renames takes most of a minute to load](bug-D714-a-log-of-renames-takes-a-minute-to-load.md) |
+| D715 | [Native clients use up a worker's files](bug-D715-native-clients-use-up-a-workers-files.md) |
+| D716 | [A pipeline of `CLIENT KILL` gets a worker killed as hung](bug-D716-a-pipeline-of-client-kills-hangs-a-worker-that.md) |
+| D720 | [A mirror keeps the memory of long replies for good, outside `max_memory`](bug-D720-a-mirror-keeps-the-memory-of-replies-for-good.md) |
+| D721 | [Beside a bulk load, a pause of 1.5 s ends a socket.io server](bug-D721-a-short-pause-ends-a-socket-io-server-beside.md) |
+| D722 | [A Go service with deadlines never leaves a gateway that is cut off](bug-D722-a-go-service-with-deadlines-never-leaves-a-gateway.md) |
+| D723 | [One dead shard holds up all of a Go service's calls](bug-D723-one-dead-shard-holds-up-all-of-a-go.md) |
+| D724 | [go-redis, Jedis and Lettuce stay halted on the session port](bug-D724-goredis-jedis-and-lettuce-stay-halted-on-the-session.md) |
 | E570 | [After a rollback, a sound copy can be called damaged](bug-E570-sound-copy-called-damaged.md) |
 | E500 | [A run of short pauses gives `CLUSTERDOWN` too soon](bug-E500-short-pauses-add-up-to-clusterdown.md) |
+| E602 | [A clock that is set back lets a token lose more than a second](bug-E602-a-clock-that-is-set-back-lets-a-token.md) |
+| E609 | [Raising `lease_ms` costs rollbacks until the leader has it](bug-E609-raising-the-lease-costs-rollbacks-until-the-leader-has.md) |
+| E657 | [A new leader drops the cuts of a store's outage, with no gap](bug-E657-a-new-leader-drops-the-cuts-of-a-stores.md) |
+| E658 | [`drain` lets a node go that the archive still needs](bug-E658-a-drain-does-not-say-that-the-archive-still.md) |
+| E659 | [`changes` gives one removal several times](bug-E659-changes-gives-one-removal-several-times.md) |
+| E666 | [An interrupted `promote` cannot be run again](bug-E666-an-interrupted-promote-cannot-be-run-again.md) |
+| E667 | [Nothing shows that a standby has stopped following](bug-E667-nothing-shows-that-a-standby-has-stopped-following.md) |
+| E668 | [`restart` never begins on a standby](bug-E668-a-standby-cannot-be-restarted-as-the-manual-says.md) |
+| E676 | [Files that are kept for an absent archive keep out a large write](bug-E676-files-kept-for-an-absent-archive-keep-out-a.md) |
+| E677 | [One lost reply spoils a backup and its URL](bug-E677-one-lost-reply-spoils-a-backup.md) |
+| E678 | [A folder's marker makes a sound backup unreadable](bug-E678-a-folders-marker-makes-a-backup-unreadable.md) |
+| E679 | [At half a second a request, the archive falls behind for ever](bug-E679-a-distant-store-falls-behind-for-ever.md) |
+| E680 | [So does `changes`, on many shards](bug-E680-changes-falls-behind-for-ever-on-many-shards.md) |
+| E681 | [A few writes upload the whole cluster every ten minutes](bug-E681-a-few-writes-upload-the-whole-cluster-every-ten.md) |
+| E682 | [Pruning a versioned bucket lists every folder that it ever pruned](bug-E682-pruning-a-versioned-bucket-lists-every-old-folder.md) |
+| E683 | [`changes` holds a renamed board ten times in memory](bug-E683-changes-holds-a-renamed-board-ten-times-in-memory.md) |
+| E689 | [`archive = "~/a"` makes a directory named `~`](bug-E689-archive-a-makes-a-directory-named.md) |
+| E701 | [One command of a named user stalls its worker for seconds](bug-E701-one-command-of-a-named-user-stalls-its-worker.md) |
+| E702 | [No file of users that Valkey has saved can be read](bug-E702-no-file-that-valkey-has-saved-can-be-read.md) |
+| E709 | [Some deletions and expiries wait for a chain](bug-E709-some-deletions-and-expiries-wait-for-a-chain.md) |
+| E717 | [On 16,384 shards, `SCRIPT LOAD` and `DBSIZE` are silent for over 30 s](bug-E717-on-many-shards-a-script-load-is-never-answered.md) |
+| E718 | [A switchover of thousands of shards closes the service for minutes](bug-E718-a-switchover-of-many-shards-closes-the-service-for.md) |
+| E719 | [A long `CHAIN ONCE` with a long name never begins](bug-E719-a-long-chain-with-a-long-name-never-begins.md) |
+| E725 | [In an outage, each pipelined chain takes another 0.75 s](bug-E725-a-pipeline-of-chains-takes-a-quarter-timeout-for.md) |
+| E726 | [A killed connection with a blocked pop stays open](bug-E726-a-killed-connection-with-a-blocked-pop-stays-open.md) |
+| E727 | [The page is plain green while the archive is broken. It calls a paused archiver a paused node](bug-E727-the-page-is-plain-green-while-the-archive-is.md) |
+| E728 | [While a paused etcd stalls all commits, it says "Nothing is holding the commit point back". With no leader it gives no lag, and dead nodes stay green](bug-E728-while-a-paused-etcd-stalls-all-commits-it-says.md) |
+| E729 | [It shows a frozen node's old figures as live for 5 s, and calls a refused token a dead node](bug-E729-it-shows-a-frozen-nodes-old-figures-as-live.md) |
+| E730 | [It shows different hot keys alike, since it cuts long names with no mark and folds spaces. An idle cluster seems to have data at risk](bug-E730-it-shows-different-hot-keys-alike-since-it-cuts.md) |

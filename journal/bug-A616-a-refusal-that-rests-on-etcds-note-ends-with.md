@@ -1,0 +1,3 @@
+# A616. A refusal that rests on that note ends when etcd is emptied
+
+**Open.**

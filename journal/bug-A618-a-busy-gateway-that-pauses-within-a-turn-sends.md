@@ -1,0 +1,3 @@
+# A618. A busy gateway pauses within a turn
+
+**Open.**

@@ -1,0 +1,3 @@
+# A620. A node starts while it is cut off
+
+**Open.**

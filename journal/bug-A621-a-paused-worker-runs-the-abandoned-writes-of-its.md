@@ -1,0 +1,3 @@
+# A621. A paused worker has had no cluster client yet
+
+**Open.**

@@ -1,0 +1,3 @@
+# A623. It sends the rest of a long write
+
+**Open.**

@@ -1,0 +1,3 @@
+# A624. It finishes a `FLUSHALL`
+
+**Open.**

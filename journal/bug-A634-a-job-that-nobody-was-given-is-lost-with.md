@@ -1,0 +1,3 @@
+# A634. Jobs that nobody was given are lost with their gateway
+
+**Open.**

@@ -1,0 +1,3 @@
+# A635. A switchover loses them
+
+**Open.**

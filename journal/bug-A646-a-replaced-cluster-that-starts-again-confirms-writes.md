@@ -1,0 +1,3 @@
+# A646. A replaced cluster that starts again confirms writes
+
+**Open.**

@@ -1,0 +1,3 @@
+# A647. It never sees a mark that root wrote
+
+**Open.**

@@ -1,0 +1,3 @@
+# A648. It never looks, if it may not write
+
+**Open.**

@@ -1,0 +1,3 @@
+# A650. A rewind reopens a cluster that a switchover closed
+
+**Open.**

@@ -1,0 +1,3 @@
+# A652. A follower that is run again refills a promoted cluster
+
+**Open.**

@@ -1,0 +1,3 @@
+# B627. One pause of a gateway runs a token's order twice
+
+**Open.**

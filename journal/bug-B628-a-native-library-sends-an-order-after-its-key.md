@@ -1,0 +1,3 @@
+# B628. The native libraries resend an order after its key has expired
+
+**Open.**

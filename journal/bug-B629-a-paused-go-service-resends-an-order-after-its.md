@@ -1,0 +1,3 @@
+# B629. So does a paused Go service, and the cookbook's `once`
+
+**Open.**

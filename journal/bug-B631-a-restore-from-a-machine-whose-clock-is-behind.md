@@ -1,0 +1,3 @@
+# B631. So does a restore from a machine whose clock is behind
+
+**Open.**

@@ -1,0 +1,3 @@
+# B642. Go calls a script that ran refused
+
+**Open.**

@@ -1,0 +1,3 @@
+# B643. A token's `RETRY` of an order gets an outcome after its `DO` got `OOM`
+
+**Open.**

@@ -1,0 +1,3 @@
+# B655. `changes --to` gives part of its span
+
+**Open.**

@@ -1,0 +1,3 @@
+# C691. A deleted user logs in at the next node
+
+**Open.**

@@ -1,0 +1,3 @@
+# C693. A copy of a cluster edits the original's users
+
+**Open.**

@@ -1,0 +1,3 @@
+# C697. An order's key shows balances that its reader may not see
+
+**Open.**

@@ -1,0 +1,3 @@
+# C699. A slip in the config logs a secret
+
+**Open.**

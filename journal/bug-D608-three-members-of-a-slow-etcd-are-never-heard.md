@@ -1,0 +1,3 @@
+# D608. With three members, a slow etcd counts as down for good
+
+**Open.**

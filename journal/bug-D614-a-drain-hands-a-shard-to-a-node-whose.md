@@ -1,0 +1,3 @@
+# D614. A drain hands a shard to a hung disk
+
+**Open.**

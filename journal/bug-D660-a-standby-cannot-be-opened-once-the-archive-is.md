@@ -1,0 +1,3 @@
+# D660. A complete standby cannot be opened once the archive is gone
+
+**Open.**

@@ -1,0 +1,3 @@
+# D665. `/ready` is 200 on closed clusters
+
+**Open.**

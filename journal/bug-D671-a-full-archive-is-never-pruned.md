@@ -1,0 +1,3 @@
+# D671. A full archive is never pruned
+
+**Open.**

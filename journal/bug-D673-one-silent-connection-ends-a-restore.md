@@ -1,0 +1,3 @@
+# D673. One silent connection ends a restore
+
+**Open.**

@@ -1,0 +1,3 @@
+# D675. A slow archive holds deleted files open, and the cluster's writes stop
+
+**Open.**

@@ -1,0 +1,3 @@
+# D703. Finished chains fill the memory for good
+
+**Open.**

@@ -1,0 +1,3 @@
+# D704. On many shards, chains stall every client
+
+**Open.**

@@ -1,0 +1,3 @@
+# D705. Chains stay half done while shards move
+
+**Open.**

@@ -1,0 +1,3 @@
+# D710. Followers that give way keep the machine's memory
+
+**Open.**

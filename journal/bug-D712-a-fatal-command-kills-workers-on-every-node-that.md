@@ -1,0 +1,3 @@
+# D712. With followers, one fatal command kills workers on several nodes
+
+**Open.**

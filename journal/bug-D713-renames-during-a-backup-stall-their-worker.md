@@ -1,0 +1,3 @@
+# D713. Renames during a backup stall their worker
+
+**Open.**

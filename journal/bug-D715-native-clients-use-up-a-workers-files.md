@@ -1,0 +1,3 @@
+# D715. Native clients use up a worker's files
+
+**Open.**

@@ -1,0 +1,3 @@
+# D716. A pipeline of `CLIENT KILL` gets a worker killed as hung
+
+**Open.**

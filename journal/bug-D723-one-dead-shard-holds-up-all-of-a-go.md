@@ -1,0 +1,3 @@
+# D723. One dead shard holds up all of a Go service's calls
+
+**Open.**

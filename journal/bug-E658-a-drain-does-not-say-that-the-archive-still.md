@@ -1,0 +1,3 @@
+# E658. `drain` lets a node go that the archive still needs
+
+**Open.**

@@ -1,0 +1,3 @@
+# E659. `changes` gives one removal several times
+
+**Open.**

@@ -1,0 +1,3 @@
+# E666. An interrupted `promote` cannot be run again
+
+**Open.**

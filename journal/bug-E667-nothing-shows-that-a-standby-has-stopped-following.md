@@ -1,0 +1,3 @@
+# E667. Nothing shows that a standby has stopped following
+
+**Open.**

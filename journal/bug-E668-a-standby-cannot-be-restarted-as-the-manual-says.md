@@ -1,0 +1,3 @@
+# E668. `restart` never begins on a standby
+
+**Open.**

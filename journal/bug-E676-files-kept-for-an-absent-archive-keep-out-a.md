@@ -1,0 +1,3 @@
+# E676. Files that are kept for an absent archive keep out a large write
+
+**Open.**

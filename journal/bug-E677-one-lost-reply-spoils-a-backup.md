@@ -1,0 +1,3 @@
+# E677. One lost reply spoils a backup and its URL
+
+**Open.**

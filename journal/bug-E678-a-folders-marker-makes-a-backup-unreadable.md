@@ -1,0 +1,3 @@
+# E678. A folder's marker makes a sound backup unreadable
+
+**Open.**

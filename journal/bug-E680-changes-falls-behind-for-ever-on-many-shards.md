@@ -1,0 +1,3 @@
+# E680. So does `changes`, on many shards
+
+**Open.**

@@ -1,0 +1,3 @@
+# E681. A few writes upload the whole cluster every ten minutes
+
+**Open.**

@@ -1,0 +1,3 @@
+# E682. Pruning a versioned bucket lists every folder that it ever pruned
+
+**Open.**

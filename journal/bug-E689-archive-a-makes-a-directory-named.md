@@ -1,0 +1,3 @@
+# E689. `archive = "~/a"` makes a directory named `~`
+
+**Open.**

@@ -1,0 +1,3 @@
+# E701. One command of a named user stalls its worker for seconds
+
+**Open.**

@@ -1,0 +1,3 @@
+# E709. Some deletions and expiries wait for a chain
+
+**Open.**

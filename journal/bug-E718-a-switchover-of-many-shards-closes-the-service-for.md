@@ -1,0 +1,3 @@
+# E718. A switchover of thousands of shards closes the service for minutes
+
+**Open.**

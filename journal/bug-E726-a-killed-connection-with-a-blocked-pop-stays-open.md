@@ -1,0 +1,3 @@
+# E726. A killed connection with a blocked pop stays open
+
+**Open.**

@@ -1,0 +1,51 @@
+# Expected to fail: open bug A636.
+"""With the manual's settings for the session port, a busy node-redis commits credits whose debits it never sent. There is no fault.
+
+Promise: P8, P72. In one session, a credit does not outlive its debit, and the stock page's settings make node-redis one such session.
+Trigger: a program calls each debit and its credit together, faster than one session can run them. node-redis 6 drops each call that it
+could not write within 5 s, and goes on with the next.
+
+It takes the settings from clients/stock/README.md. --control gives them `commandOptions: { timeout: undefined }`.
+"""
+
+import json
+import os
+import re
+import subprocess
+from pathlib import Path
+
+from rig.case import CONTROL, PROJECT, TMP, finish, need
+from rig.client import PORT, address, settled
+from rig.cluster import start_fleet
+from rig.slots import key_on
+
+PROGRAM = """
+const [host, port, ann, bob] = process.argv.slice(2), client = await connect(host, Number(port));
+const ran = call => call.then(() => true, () => false), note = "x".repeat(1000);
+let open = 0, orphans = [], dropped = 0;
+for (let trade = 0; trade < 70_000 && !orphans.length; trade++) {
+  open++;
+  Promise.all([ran(client.hSet(ann, `${trade}`, note)), ran(client.hSet(bob, `${trade}`, note))]).then(([debit, credit]) => {
+    open--;
+    dropped += !debit;
+    if (credit && !debit) orphans.push(trade);
+  });
+  if (trade % 100 == 0) await new Promise(done => setTimeout(done, 10));
+}
+while (open) await new Promise(done => setTimeout(done, 50));
+await client.sendCommand(["SESSION", "WAIT", "3000"]);
+console.log(JSON.stringify([orphans, dropped]));
+process.exit();
+"""
+page = Path(PROJECT, "clients/stock/README.md").read_text()
+settings = re.search(r"### node-redis\n\n```js\n(.*?)```", page, re.DOTALL)[1]
+if CONTROL:
+    settings = settings.replace("createClient({", "createClient({ commandOptions: { timeout: undefined },")
+os.symlink(os.environ["NODE_PATH"], f"{TMP}/node_modules")
+Path(TMP, "trades.mjs").write_text(settings + PROGRAM)
+fleet = start_fleet(3, 6)
+ann, bob = (key_on(fleet.shards_on(node)[0], 6) for node in (1, 2))
+done = subprocess.run(["node", f"{TMP}/trades.mjs", address(0), str(PORT), ann, bob], stdout=subprocess.PIPE, timeout=100, check=False)
+orphans, dropped = json.loads(need(done.stdout, "the program failed"))
+kept = [trade for trade in orphans if settled(0, "HEXISTS", bob, trade) == 1 and settled(0, "HEXISTS", ann, trade) == 0]
+finish(kept, f"{dropped} debits were dropped, and {len(kept)} of them have a committed credit")
