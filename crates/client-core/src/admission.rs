@@ -118,7 +118,7 @@ impl<T> Core<T> {
         earlier: Option<&Returned>,
         tag: T,
     ) {
-        self.suspensions.watch(now, self.max_exposure);
+        self.suspensions.watch(now, self.subscription.stamp, self.max_exposure);
         let Call { shard, commands, operations, mode, deadline } = call;
         if commands.len() > MAX_REQUEST_BYTES {
             return self.refuse_oversized(now.time, lent, tag);

@@ -34,7 +34,7 @@ impl<T> Core<T> {
         self.latest = now.time;
         self.pacing.turn += 1;
         self.own_hops.end_packet();
-        self.suspensions.watch(now, self.max_exposure);
+        self.suspensions.watch(now, self.subscription.stamp, self.max_exposure);
         self.attendance.watch(now);
         if !self.channels.claims(link, bytes, &mut self.links, || None) {
             return self.handle_frames(now, link, bytes);

@@ -72,7 +72,7 @@ use tidemark_dpr::{
 };
 use tidemark_proto::channels::{Channels, HopLimits, Role};
 use tidemark_proto::{
-    Figures, Links, NameDigest, Point, Release, RestoreId, TrustedToWorker, View,
+    BadToken, Figures, Links, NameDigest, Point, Release, RestoreId, Token, TrustedToWorker, View,
 };
 pub use token_age::TokenAge;
 use waiters::Waiters;
@@ -283,12 +283,22 @@ impl<T> Core<T> {
         }
     }
 
+    /// Its age is for the caller to judge. There must be a view.
+    #[inline]
+    pub fn read_token(&self, now: Now, text: &[u8]) -> Result<Token, BadToken> {
+        let key = &self.view().expect("a token is read by a view").token_key;
+        let (mut token, mut suspensions) = (Token::decode(text, key, now)?, self.suspensions);
+        suspensions.watch(now, self.subscription.stamp, self.max_exposure);
+        suspensions.age_from_token(&mut token.session, token.stamp, now.time);
+        Ok(token)
+    }
+
     /// Makes a session's replies older by the time for which the machine may since have been
     /// suspended. The next holder of its token would not know of that.
     #[inline]
     pub fn age_for_token(&self, now: Now, session: &mut Session) {
         let mut suspensions = self.suspensions;
-        suspensions.watch(now, self.max_exposure);
+        suspensions.watch(now, self.subscription.stamp, self.max_exposure);
         suspensions.age(session, now.time);
     }
 
@@ -406,7 +416,7 @@ impl<T> Core<T> {
     }
 
     pub fn tick(&mut self, now: Now) {
-        self.suspensions.watch(now, self.max_exposure);
+        self.suspensions.watch(now, self.subscription.stamp, self.max_exposure);
         self.attendance.watch(now);
         let now = now.time;
         self.latest = now;

@@ -10,11 +10,11 @@ use crate::{Edge, RanAt};
 /// How often each rare path has been reached.
 pub type Paths = BTreeMap<&'static str, u64>;
 
-/// An operation, and the one that its request named.
+/// An operation, and any that its request named.
 #[derive(Clone, Copy, Debug)]
 pub struct Dependency {
     pub of: RanAt,
-    pub on: Edge,
+    pub on: Option<Edge>,
 }
 
 thread_local! {
@@ -47,9 +47,9 @@ pub fn times_reached(path: &str) -> u64 {
 
 /// Tells the simulator of an operation that has run. In a release build it does nothing.
 #[inline(always)]
-pub fn note_dependency(dependency: impl FnOnce() -> Option<Dependency>) {
+pub fn note_dependency(dependency: impl FnOnce() -> Dependency) {
     if cfg!(debug_assertions) {
-        DEPENDENCIES.with_borrow_mut(|all| all.as_mut().map(|all| all.extend(dependency())));
+        DEPENDENCIES.with_borrow_mut(|all| all.as_mut().map(|all| all.push(dependency())));
     }
 }
 

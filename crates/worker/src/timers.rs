@@ -64,9 +64,11 @@ impl Worker {
     pub(super) fn tend(&mut self, both_clocks: Now) {
         let now = both_clocks.time;
         self.cx.timers.set(Timer::Tend, now + IDLE_CHORES_EVERY);
-        if self.cx.config.tuning.mirrors && self.feeder.review(&mut self.cx, now) {
+        if self.cx.config.tuning.mirrors
+            && let Some(sealed) = self.feeder.review(&mut self.cx, now)
+        {
             self.publish_tail();
-            self.feeder.begin_streams(&mut self.cx, now);
+            self.feeder.begin_streams(&mut self.cx, now, sealed);
         }
         let cx = &mut self.cx;
         if !cx.uplink.has_lease(both_clocks) {

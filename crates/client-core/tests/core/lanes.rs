@@ -348,6 +348,31 @@ fn a_token_counts_a_suspension_against_the_replies_from_before_it() {
 }
 
 #[test]
+fn a_token_from_before_the_wall_clock_was_set_back_is_no_younger_than_it_is() {
+    let mut script = Script::new();
+    let token = |script: &mut Script| {
+        let (session, core) = (script.session_after(&[(0, 9)]), &script.core);
+        let (key, made) = (&core.view().unwrap().token_key, (core.stamp(), Default::default()));
+        tidemark_proto::Token::encode(&session, None, made, Default::default(), key, script.now)
+    };
+    let age_ms = |script: &Script, text: &str| {
+        let session = script.core.read_token(script.now, text.as_bytes()).unwrap().session;
+        session.spans(script.now.time).next().unwrap().2.as_millis()
+    };
+    script.pass(5000);
+    let before = token(&mut script);
+    script.pass(2500);
+    script.now.wall.0 -= 2000;
+    assert_eq!(age_ms(&script, &before), 2500);
+    script.pass(1);
+    script.commit([0, 3, 0]);
+    let after = token(&mut script);
+    assert_eq!((age_ms(&script, &before), age_ms(&script, &after)), (2501, 0));
+    script.now.wall.0 -= 400;
+    assert!(age_ms(&script, &before) >= 2501);
+}
+
+#[test]
 fn a_session_that_ages_while_its_shard_is_busy_is_held_back_too() {
     let mut script = Script::new();
     let session = script.session_after(&[(0, 3)]);

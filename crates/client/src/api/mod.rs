@@ -167,7 +167,7 @@ impl Client {
         self.pool.check_process()?;
         self.pool.check_cluster()?;
         let (read, is_judged) = self.pool.driver(0).with_core(|core, now| {
-            let read = read_token(core, now, token)?;
+            let read = core.read_token(now, token.as_bytes())?;
             match is_surely_good(core, now, &read, Duration::ZERO) {
                 // That view may only lack the newest era.
                 Err(BadToken::OtherHistory) => Ok((read, false)),
@@ -179,11 +179,6 @@ impl Client {
         session.unjudged_token = (!is_judged).then(|| Box::new((token.into(), Instant::now())));
         Ok(session)
     }
-}
-
-fn read_token<T>(core: &Core<T>, now: Now, text: &str) -> Result<Token, BadToken> {
-    let view = core.view().expect("a driver that is in use has one");
-    Token::decode(text.as_bytes(), &view.token_key, now)
 }
 
 /// Judges a token by this core's view, and releases its receipt if it is surely good.

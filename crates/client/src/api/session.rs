@@ -17,7 +17,7 @@ use super::pool::{Pool, Ticket};
 use super::replies::{Pending, Typed, convert};
 use super::uncommitted::{LogSet, Owner};
 use super::unfinished::Unfinished;
-use super::{Args, Chain, Error, Operation, Rollback, is_surely_good, read_token};
+use super::{Args, Chain, Error, Operation, Rollback, is_surely_good};
 use crate::{Failure, Lent, Replies};
 
 /// A thread keeps a buffer of up to this size to encode its next command in.
@@ -326,7 +326,7 @@ impl Session {
         let mut asker = Session::new(self.pool.clone(), blank, None);
         asker.wait(Awaits::Confirmation, timeout).await?;
         let read = self.pool.driver(asker.driver).with_core(|core, now| {
-            let read = read_token(core, now, token)?;
+            let read = core.read_token(now, token.as_bytes())?;
             // That view is newer than the resumption, so it leaves no doubt.
             is_surely_good(core, now, &read, resumed_at.elapsed()).map(|_| read)
         });

@@ -1,27 +1,40 @@
 //! The owner's end of a shard's stream: which sequence number a reply names, and when a session may
 //! be told that it is mirrored.
+//!
+//! An offer commits every operation that names a part which the mirror has. So **a part's number names
+//! one set of operations for ever, and that set is closed once the part is published:**
+//!
+//! 1. A stream begins only between two versions, so no two streams number parts of the same one.
+//! 2. Every operation, even a read, is in a part that is not published yet.
+//!
+//! Only [`Source`] numbers parts, and it asserts both in release builds.
 
 use super::{MirrorStream, Part, Seq};
 use crate::probe::planted;
-use crate::{Edge, ShardId, Version};
+use crate::{Version, Versions};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Source {
     stream: MirrorStream,
     begins_after: Version,
     published: Seq,
-    /// Whether an operation that depends on another shard has run since then.
-    has_dependency: bool,
+    /// Whether an operation has run since then.
+    has_operation: bool,
     /// `None` until the mirror has answered at all.
     acknowledged: Option<Seq>,
 }
 
 impl Source {
-    /// A stream begins between two versions: `begins_after` is sealed, and no later one holds an
-    /// operation. The stream before it must be sent nothing more.
-    pub fn new(stream: MirrorStream, begins_after: Version) -> Source {
+    /// The open version must be empty, and the stream before this one must be sent nothing more.
+    pub fn new<U>(stream: MirrorStream, versions: &Versions<U>) -> Source {
+        let mut begins_after = versions.newest_used();
+        if planted("a stream begins inside a version") {
+            begins_after = begins_after.min(Version(versions.open().0 - 1));
+        } else {
+            assert!(!versions.is_used(), "a stream must not begin inside a version");
+        }
         let published = Seq::default();
-        Source { stream, begins_after, published, has_dependency: false, acknowledged: None }
+        Source { stream, begins_after, published, has_operation: false, acknowledged: None }
     }
 
     pub fn stream(&self) -> MirrorStream {
@@ -38,23 +51,27 @@ impl Source {
         self.published
     }
 
-    /// Call it for each operation that `shard` runs, with the one that its request names.
-    ///
-    /// One that depends on another shard takes a new part, even if it only reads. An offer may have
-    /// committed the published parts already, and no cut would then wait for what it depends on.
+    /// Call it for each operation that the shard runs. A read takes a new part too, since an offer may have
+    /// committed the published ones. No cut would then wait for what the read depends on, and a read
+    /// of data that another owner has since changed would be committed before it ran.
     #[inline]
-    pub fn note_operation(&mut self, shard: ShardId, after: Option<Edge>) {
-        self.has_dependency |=
-            after.is_some_and(|it| it.shard != shard) && !planted("a read takes no new part");
+    pub fn note_operation(&mut self) {
+        self.has_operation |= !planted("a read takes no new part");
     }
 
-    /// For an operation that has just run in the `open` version. It is in the next part if the shard
-    /// has changes or dependencies that are not published, whoever brought them, or if it is the
-    /// version's first.
+    /// Call it as an operation is answered.
+    #[inline]
+    pub fn assert_noted(&self) {
+        let is_noted = self.has_operation || planted("a read takes no new part");
+        assert!(is_noted, "a reply must not name a part that the mirror has been sent");
+    }
+
+    /// The part that holds all that has happened in the `open` version. It is the next one if the shard
+    /// has changes or operations that are not published, or if it is the version's first.
     #[inline]
     pub fn seq_of_reply(&self, open: Version, has_changes: bool) -> Seq {
         let Seq { version, part } = self.published;
-        let is_new = has_changes | self.has_dependency;
+        let is_new = has_changes | self.has_operation;
         let part = if version < open { 1 } else { part.0 + u32::from(is_new) };
         Seq { version: open, part: Part(part) }
     }
@@ -62,14 +79,21 @@ impl Source {
     /// Counts the part of the `open` version that replies have named since the last, if there is one.
     /// The mirror counts records, so it must then be sent one, even an empty one.
     #[must_use]
+    #[inline]
     pub fn publish_part(&mut self, open: Version, has_changes: bool) -> bool {
-        let named = self.seq_of_reply(open, has_changes);
-        self.has_dependency = false;
-        std::mem::replace(&mut self.published, named) != named
+        self.publish(self.seq_of_reply(open, has_changes))
     }
 
     pub fn publish_seal(&mut self, sealed: Version) {
-        (self.published, self.has_dependency) = (Seq::whole(sealed), false);
+        self.publish(Seq::whole(sealed));
+    }
+
+    /// Returns whether that is more than before.
+    #[inline]
+    fn publish(&mut self, through: Seq) -> bool {
+        assert!(through >= self.published, "a part's number must not be used again");
+        self.has_operation = false;
+        std::mem::replace(&mut self.published, through) != through
     }
 
     /// What an earlier stream's mirror says is ignored.

@@ -156,7 +156,7 @@ impl Conversation {
         let call =
             DirectCall { input_bytes: input_bytes as u32, is_write, has_token: text.is_some() };
         if let Some(text) = text {
-            round.tokens.push(Token::decode(text, &view.token_key, turn.now).ok()?);
+            round.tokens.push(turn.core.read_token(turn.now, text).ok()?);
             let token = round.tokens.last_mut().expect("it was just pushed");
             let (session, made_in) = (token.session.id(), token.session.worldline());
             let fits = token.basis.database.is_sharded()

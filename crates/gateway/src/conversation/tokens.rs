@@ -282,7 +282,7 @@ pub fn is_ready(turn: &Turn, token: &Token) -> bool {
 
 #[inline]
 pub fn decode(turn: &Turn, text: &[u8]) -> Result<Token, Refusal> {
-    Ok(Token::decode(text, &turn.view().token_key, turn.now)?)
+    Ok(turn.core.read_token(turn.now, text)?)
 }
 
 /// `NEW` and `ACK` give a token without asking a shard, so they wait until it would be a sound one.

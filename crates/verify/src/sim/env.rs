@@ -166,6 +166,8 @@ pub struct Env {
     pub libraries: BTreeMap<Pid, [SocketAddr; 2]>,
     /// The operator's latest answer, and when it was asked for.
     pub status: Option<(Time, ClusterStatus)>,
+    /// The furthest that any worker has heard of.
+    pub frontier: Option<tidemark_dpr::Frontier>,
     /// The node that the operator wants drained.
     pub draining: Option<NodeId>,
     /// Those whose earlier drains it does not undo.
@@ -221,6 +223,7 @@ impl Env {
             has_blank_lone_node: false,
             libraries: BTreeMap::new(),
             status: None,
+            frontier: None,
             draining: None,
             still_draining: Vec::new(),
             accepting: None,

@@ -203,7 +203,7 @@ impl Shape {
 
     /// Makes a worker of such a run forgetful, and gives it no reserve for refusals half the time.
     /// In a storm, a third of the workers take most writes for large, and have a tiny window.
-    /// A third end a stream to their mirror at a piece of a few writes.
+    /// A third end a stream to their mirror at a piece of a few writes, or of one.
     pub fn tighten(&self, mut tuning: Tuning, dice: &mut Dice) -> Tuning {
         tuning.mirrors = self.has_mirrors;
         if self.has_two_hops {
@@ -218,7 +218,8 @@ impl Shape {
             tuning.window = WindowLimits { large_write_bytes: 16, extra_bytes: 200 };
         }
         if matches!(self.weather, Weather::Storm) && tuning.snapshot_step_bytes == 256 {
-            tuning.max_mirrored_piece_bytes = 300;
+            tuning.max_mirrored_piece_bytes =
+                if tuning.snapshot_chunk_bytes == 64 { 60 } else { 300 };
         }
         if matches!(self.weather, Weather::Storm) && tuning.min_log_bytes == 50_000 {
             tuning.grants =

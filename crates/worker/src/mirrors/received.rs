@@ -16,10 +16,35 @@ pub(super) struct Received {
     base: Position,
     /// Each with where its owner's log ends with it. None is empty.
     sealed: VecDeque<(Vec<u8>, Position)>,
-    effects: Vec<u8>,
+    effects: Growing,
     /// The notes of the open version's receipts.
-    receipts: Vec<u8>,
+    receipts: Growing,
     is_malformed: bool,
+}
+
+/// Bytes of the open version. It has no memory while that is empty, so an idle stream costs nothing.
+#[derive(Default)]
+struct Growing {
+    bytes: Vec<u8>,
+    /// A version is likely to be about as long as the one before.
+    expected_bytes: usize,
+}
+
+impl Growing {
+    const MAX_EXPECTED_BYTES: usize = 1 << 20;
+
+    #[inline]
+    fn add(&mut self, more: &[u8]) {
+        if self.bytes.is_empty() && !more.is_empty() {
+            self.bytes.reserve(self.expected_bytes.max(more.len()));
+        }
+        self.bytes.extend_from_slice(more);
+    }
+
+    fn take(&mut self) -> Vec<u8> {
+        self.expected_bytes = self.bytes.len().next_power_of_two().min(Self::MAX_EXPECTED_BYTES);
+        std::mem::take(&mut self.bytes)
+    }
 }
 
 /// The log of a stream that has stopped.
@@ -63,19 +88,18 @@ impl Received {
 
     #[inline]
     pub fn add_work(&mut self, effects: &[u8], receipts: &[u8]) {
-        self.effects.extend_from_slice(effects);
+        self.effects.add(effects);
         if !planted("offer half a record") {
-            self.receipts.extend_from_slice(receipts);
+            self.receipts.add(receipts);
         }
     }
 
     pub fn add_seal(&mut self, end: Position, rest: &[u8]) {
-        self.effects.extend_from_slice(rest);
-        self.receipts.clear();
-        if !self.effects.is_empty() {
-            // The next version is likely to be about as long.
-            let next = Vec::with_capacity(self.effects.len().next_power_of_two().min(1 << 20));
-            self.sealed.push_back((std::mem::replace(&mut self.effects, next), end));
+        self.effects.add(rest);
+        self.receipts.take();
+        let block = self.effects.take();
+        if !block.is_empty() {
+            self.sealed.push_back((block, end));
         }
     }
 
@@ -97,7 +121,8 @@ impl Received {
     /// Only that block is hashed here. If a sealed one is not its owner's, no copy will reach its end.
     pub fn into_blocks(self, open: Version) -> Option<Blocks> {
         (!self.is_malformed).then_some(())?;
-        let partial = Payload::new(seal_open_version(self.effects, &self.receipts, open)?);
+        let partial =
+            Payload::new(seal_open_version(self.effects.bytes, &self.receipts.bytes, open)?);
         let mut all = Blocks { positions: vec![self.base], blocks: Vec::new() };
         for (block, end) in self.sealed {
             all.positions.push(end);
@@ -108,5 +133,21 @@ impl Received {
             all.blocks.push(partial.bytes);
         }
         Some(all)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_whose_versions_are_all_trimmed_keeps_no_memory() {
+        let (mut received, end) = (Received::default(), Position { offset: 1, checksum: 0 });
+        received.add_work(&[1; 600_000], &[2; 4_000_000]);
+        received.add_seal(end, &[3]);
+        received.add_work(&[], &[]);
+        received.trim(end.offset);
+        assert!(received.sealed.is_empty());
+        assert_eq!(received.effects.bytes.capacity() + received.receipts.bytes.capacity(), 0);
     }
 }

@@ -60,7 +60,9 @@ impl Shard {
     #[inline(always)]
     pub fn ran(&self) -> Outcome {
         let open = self.versions.open();
-        if self.stream.is_some() { Outcome::Streamed(open) } else { Outcome::Ran(open) }
+        let Some(stream) = &self.stream else { return Outcome::Ran(open) };
+        stream.source.assert_noted();
+        Outcome::Streamed(open)
     }
 
     /// That of an operation which has just run, if the shard has a stream.

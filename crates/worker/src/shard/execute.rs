@@ -67,11 +67,11 @@ impl Shard {
     pub(super) fn record_operation(&mut self, after: Option<Edge>, now: Time) {
         self.versions.record(after, now);
         if let Some(stream) = &mut self.stream {
-            stream.source.note_operation(self.id, after);
+            stream.source.note_operation();
         }
         note_dependency(|| {
             let seq = self.newest_seq().unwrap_or(Seq::whole(self.versions.open()));
-            Some(Dependency { of: RanAt::new(self.id, seq), on: after? })
+            Dependency { of: RanAt::new(self.id, seq), on: after }
         });
     }
 

@@ -90,7 +90,7 @@ fn a_shard_that_has_moved_can_be_offered_from_the_moment_that_it_serves() {
 
 #[test]
 fn a_rollback_with_mirrors_keeps_exact_prefixes() {
-    prove_all(&[("A aB", "TE"), ("AB", "UT"), ("AB", "QLTE"), ("AA", "TT")]);
+    prove_all(&[("A aB", "TE"), ("AB", "UT"), ("AB", "QLTE"), ("AA", "TT"), ("A a", "QT")]);
 }
 
 #[test]
@@ -113,6 +113,7 @@ fn every_rule_of_mirrors_is_needed() {
     for (flaw, scripts, options, properties) in [
         ("a repeat names the newest part", "A A", "UT", SAFETY),
         ("a read takes no new part", "B Ab", "QQN", SAFETY),
+        ("a read takes no new part", "A a", "QT", &[FRESH]),
         ("a session does not wait", "AB", "Q", SAFETY),
         ("a session does not wait for a read", "A aB", "Q", SAFETY),
         ("a session waits only for the mirror", "AB", "Q", &[PROGRESS]),

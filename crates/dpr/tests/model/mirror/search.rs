@@ -12,6 +12,7 @@ const CLOSED: &str = "what a committed write's session saw before it is committe
 const COMMITTED: &str = "what a session hears is committed is in a committed log";
 const FOR_EVER: &str = "neither a committed log nor a session's commit point goes back";
 const PREFIX: &str = "the cut reaches no operation without its session's earlier ones";
+pub const FRESH: &str = "no read is committed before it runs";
 pub const SAFETY: &[&str] = &[ONCE, LOST, CLOSED, PREFIX, COMMITTED, FOR_EVER];
 pub const PROGRESS: &str = "every session finishes with no help from a mirror";
 pub const BENEFIT: &str = "the cut passes silent shards, and leaves out only last requests";
@@ -348,6 +349,7 @@ impl Model for Scenario {
                 model.with_flaw(|| state.players.iter().all(is_true))
             }),
             Property::always(FOR_EVER, |_, run: &Run| !run.has_gone_back),
+            Property::always(FRESH, |_, run: &Run| !run.state.has_premature_commit),
             Property::always(PROGRESS, |model: &Self, run| model.with_flaw(|| model.finishes(run))),
             Property::always(BENEFIT, |model: &Self, run| model.with_flaw(|| model.benefits(run))),
             Property::sometimes("a shard is held", |_, Run { state, .. }: &Run| {

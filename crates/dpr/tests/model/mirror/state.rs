@@ -98,15 +98,13 @@ impl Shard {
     }
 
     pub fn begin_stream(&mut self) {
-        let mut begins_after = self.owner.versions.newest_used();
-        match planted("a stream begins inside a version") {
-            true => begins_after = Version(self.owner.versions.open().0 - 1),
-            false => self.seal(),
+        if !planted("a stream begins inside a version") {
+            self.seal();
         }
         let Owner { worldline, epoch, ref source, .. } = self.owner;
         let number = source.as_ref().map_or(0, |it| it.stream().number + 1);
         let stream = MirrorStream { worldline, epoch, number, mirror: self.mirror_process };
-        self.owner.source = Some(Source::new(stream, begins_after));
+        self.owner.source = Some(Source::new(stream, &self.owner.versions));
     }
 
     pub fn has_new_stream(&self) -> bool {
@@ -118,13 +116,13 @@ impl Shard {
     }
 
     /// Runs a first attempt or a repeat. Gives what the reply names, and the log as it saw it.
-    fn run(&mut self, id: ShardId, write: Option<Op>, after: Option<Edge>) -> (Seq, Position) {
+    fn run(&mut self, write: Option<Op>, after: Option<Edge>) -> (Seq, Position) {
         self.advance_to(after.map_or(Version(0), |edge| edge.version));
         let open = self.owner.versions.open();
         self.owner.versions.record(after, NOW);
         let new = write.filter(|&op| !has_receipt(self.owner.log, op));
         if new == write {
-            self.owner.source.iter_mut().for_each(|it| it.note_operation(id, after));
+            self.owner.source.iter_mut().for_each(Source::note_operation);
         }
         let streamed = self.owner.source.as_ref().map(|it| it.seq_of_reply(open, new.is_some()));
         let seq = streamed.unwrap_or(Seq { version: open, part: Part::ANY });
@@ -183,6 +181,8 @@ pub struct State {
     highest: Version,
     pub failed: BTreeSet<ShardId>,
     flushed: BTreeSet<ShardId>,
+    /// Whether a read was in its world-line's cut as it ran. It may then have missed a later owner's writes.
+    pub has_premature_commit: bool,
     /// Whether an owner begins a stream before it runs anything in a new epoch or world-line.
     streams_at_once: bool,
 }
@@ -199,6 +199,7 @@ impl State {
             highest: Version(1),
             failed: BTreeSet::new(),
             flushed: BTreeSet::new(),
+            has_premature_commit: false,
             streams_at_once,
         };
         let shard = |id| Shard {
@@ -282,7 +283,9 @@ impl State {
         let Owner { worldline, is_flushing, is_adopted, .. } = shard.owner;
         (worldline == session.worldline() && !is_flushing && !is_adopted).then_some(())?;
         let write = is_write.then(|| Op::new(player, answers.len(), kept.len()));
-        let (seq, seen) = shard.run(id, write, session.after());
+        let (seq, seen) = shard.run(write, session.after());
+        let cut = self.frontier.cut_of(worldline).filter(|_| !is_write && seq.part != Part::ANY);
+        self.has_premature_commit |= cut.is_some_and(|cut| cut.reaches(id, seq));
         if is_answered {
             let at = RanAt::new(id, seq);
             session.record_in(at.edge(), at.part, 1, NOW);

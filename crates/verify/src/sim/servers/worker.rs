@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_dpr::probe::{reached, with_dependencies};
-use tidemark_dpr::{Incarnation, ShardId, Time};
+use tidemark_dpr::{Frontier, Incarnation, ShardId, Time};
 use tidemark_log::Volume;
 use tidemark_membership::Heartbeats;
 use tidemark_node::OnCrash;
@@ -313,7 +313,11 @@ impl Program for WorkerProcess {
         // What a worker ran in the turn of its death may have reached nobody, not even its tail.
         if let Some(frontier) = self.worker.frontier().filter(|_| !self.countdown.is_over()) {
             if began_in == Some(frontier.worldline) {
-                self.dependencies.add(frontier.worldline, dependencies);
+                self.dependencies.add(frontier.worldline, dependencies, env.frontier.as_ref());
+            }
+            let progress = |it: &Frontier| (it.worldline, it.cut.progress());
+            if env.frontier.as_ref().map(progress) < Some(progress(frontier)) {
+                env.frontier = Some(frontier.clone());
             }
             self.dependencies.check(frontier);
         }

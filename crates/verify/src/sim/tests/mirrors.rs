@@ -103,10 +103,13 @@ fn cut_off(world: &mut World) {
 #[test]
 fn a_machine_that_is_lost_or_cut_off_costs_a_session_its_last_request_at_most() {
     assert!(lose_a_machine(0, false, cut_off) > 1);
-    for seed in 0..3 {
-        assert!(lose_a_machine(seed, true, power_off) <= 1, "seed {seed}");
-        assert_eq!(lose_a_machine(seed, true, cut_off), 1, "seed {seed}");
-    }
+    let costs_a_request = |&seed: &u64| {
+        let lost = [power_off, cut_off].map(|lose| lose_a_machine(seed, true, lose));
+        assert!(lost.iter().all(|&it| it <= 1), "seed {seed}: {lost:?}");
+        lost[1] == 1
+    };
+    // A cut costs nothing if no request reaches the machine before it stops answering.
+    assert_eq!((0..8).filter(costs_a_request).take(3).count(), 3);
 }
 
 /// Has the victim answer requests that the leader does not know to be persisted. A fault that comes just
@@ -225,10 +228,17 @@ fn outrun(seed: u64, has_chains: bool) -> World {
 }
 
 fn outrun_with(seed: u64, adjust: impl FnOnce(&mut Shape)) -> World {
-    let mut world = busy_cluster_with(seed, true, |shape| {
+    muffle(seldom_sealing_cluster(seed, adjust))
+}
+
+fn seldom_sealing_cluster(seed: u64, adjust: impl FnOnce(&mut Shape)) -> World {
+    busy_cluster_with(seed, true, |shape| {
         shape.min_checkpoint = Duration::from_secs(1);
         adjust(shape);
-    });
+    })
+}
+
+fn muffle(mut world: World) -> World {
     let Env { network, now, dice, .. } = &mut world.env;
     network.muffle(VICTIM, FIRST_WORKER_PORT..FIRST_WORKER_PORT + 1, *now, dice);
     play(&mut world, 25);
@@ -244,6 +254,15 @@ fn lose(mut world: World) -> Result<Summary, String> {
 
 fn outrun_and_lose(seed: u64) -> Result<Summary, String> {
     lose(outrun(seed, false))
+}
+
+/// The mirror's answers are slow, so some are on their way when it stops hearing.
+fn outrun_slow_answers_and_lose(seed: u64) -> Result<Summary, String> {
+    let mut world = seldom_sealing_cluster(seed, |_| {});
+    world.env.network.lags.extend((0..VICTIM).map(|it| ((it, VICTIM), Duration::from_millis(5))));
+    (0..4).for_each(|_| add_players(&mut world));
+    play(&mut world, 40);
+    lose(muffle(world))
 }
 
 fn outrun_at_cluster_ports_and_lose(seed: u64) -> Result<Summary, String> {
@@ -272,6 +291,26 @@ fn outrun_and_stand_still(seed: u64) -> Result<Summary, String> {
     world.kill(worker_on(world, 2), true, Duration::from_millis(10));
     time_to_rollback(world);
     finish(world)
+}
+
+/// Most pieces end their stream, and chains' steps run between a worker's turns.
+fn end_streams_and_lose(seed: u64) -> Result<Summary, String> {
+    let mut world = busy_cluster_with(seed, true, |shape| {
+        shape.extras.has_chains = true;
+        shape.retune =
+            |_| Tuning { mirrors: true, max_mirrored_piece_bytes: 60, ..Tuning::default() };
+    });
+    play(&mut world, 500);
+    lose(world)
+}
+
+/// The machine's mirror makes an offer, which commits. It then wakes, and runs what was sent to it meanwhile.
+fn stand_still_and_wake(seed: u64) -> Result<Summary, String> {
+    let mut world = outrun_with(seed, |_| {});
+    world.hold(worker_on(&world, VICTIM), world.env.now + Duration::from_millis(400));
+    add_players(&mut world);
+    play(&mut world, 500);
+    finish(&mut world)
 }
 
 #[test]
@@ -318,8 +357,10 @@ mod planted {
         a_refused_chain_whose_text_is_read_as_parts_is_caught: "chains: a refusal claims to have parts", outrun_when_full_and_lose;
         an_acknowledgement_of_what_was_only_sent_is_caught: "pass on what was only sent", outrun_and_lose;
         a_reply_marked_when_its_time_is_up_is_caught: "mark a reply when its time is up", outrun_and_lose;
-        replies_marked_by_an_earlier_one_are_caught: "mark every reply by the first", outrun_and_lose;
+        replies_marked_by_an_earlier_one_are_caught: "mark every reply by the first", outrun_slow_answers_and_lose;
         a_token_marked_too_soon_is_caught: "mark a token that is not mirrored", outrun_at_cluster_ports_and_lose;
+        a_stream_that_begins_inside_a_version_is_caught: "begin a stream with no seal", end_streams_and_lose;
+        a_read_that_is_committed_before_it_runs_is_caught: "a read takes no new part", stand_still_and_wake;
         a_repeat_that_does_not_wait_is_caught: "answer a repeat before it is mirrored", outrun_and_lose;
         a_last_request_without_its_part_is_caught: "the last request keeps no part", outrun_and_lose;
         a_span_that_needs_its_whole_version_is_caught: "a span needs its whole version", outrun_and_lose;
