@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_import::{ClientCertificate, ConnectionInfo, Options, Pass};
+use tidemark_node::admin::roll_call;
 use tidemark_node::read_password;
 
 use crate::target::Target;
@@ -104,7 +105,7 @@ fn durable_port(target: &Target) -> anyhow::Result<ConnectionInfo> {
         gateway.redis.password = cluster.security().password;
         gateways.push(gateway);
     }
-    tidemark_import::first_to_serve(gateways)
+    tidemark_import::first_to_serve(gateways, &roll_call::identify(&cluster)?.to_string())
         .context("no gateway of the cluster answers; see `tidemark status`")
 }
 

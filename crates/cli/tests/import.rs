@@ -389,6 +389,27 @@ fn a_source_that_closes_its_connection_is_read_on_unless_it_has_restarted() {
 }
 
 #[test]
+fn a_source_that_is_made_an_empty_servers_replica_stops_the_import() {
+    let place = Cluster::stopped();
+    let Some(redis) = Redis::start(&place, 0, "") else { return };
+    let _empty = Redis::start(&place, 1, "--repl-diskless-sync-delay 0");
+    let (mut source, cluster) = (Client::connect(&redis.address), Cluster::up(FLAGS));
+    let fill = "for i = 1, 2500 do redis.call('SET', i, i) end";
+    redis::cmd("EVAL").arg(fill).arg(0).exec(&mut source.0).unwrap();
+    let options = tidemark_import::Options { may_overwrite: true, ..options(&redis, &cluster) };
+    tidemark_import::import(&options, |_| {}).unwrap();
+
+    run_all(&mut source, "APPEND 1 changed");
+    let follow = |_: &_| {
+        run_all(&mut source, &format!("REPLICAOF 127.0.0.1 {}", place.ports.first + 2));
+        eventually("it to be emptied", || source.call("DBSIZE") == Ok(0));
+    };
+    let outcome = tidemark_import::import(&options, follow);
+    assert!(outcome.is_err_and(|error| error.to_string().contains("may have lost keys")));
+    assert_eq!(fast_port(&cluster).call("DBSIZE"), Ok(2500));
+}
+
+#[test]
 fn what_others_write_during_an_import_is_kept_and_named() {
     let place = Cluster::stopped();
     let Some(redis) = Redis::start(&place, 0, "") else { return };

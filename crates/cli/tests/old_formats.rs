@@ -9,6 +9,8 @@ use std::time::UNIX_EPOCH;
 
 use common::{Client, Cluster, Ports, Running, skip};
 use redis::{Value, from_redis_value};
+use tidemark_coordinator::{CoordinatorStore, StoreReply, StoreRequest};
+use tidemark_node::stores::embedded::EmbeddedStore;
 
 const RELEASES: [&str; 4] = ["13c9553", "253b789", "496776a", "3dcb6e1e"];
 const OLD_PORT: u16 = 15300;
@@ -72,6 +74,24 @@ fn open_data_directory(release: &str) {
     cluster.start(OLD_FLAGS);
     assert_holds_the_old_data(&mut cluster.connect());
     assert_eq!(cluster.connect().counters(4), counts);
+}
+
+/// 0.3.0 reads records of up to format 7, and logs and backups of format 1. It would misread a list.
+#[test]
+fn what_an_upgraded_cluster_writes_has_formats_that_earlier_releases_refuse() {
+    let mut cluster = unpack(RELEASES[3]);
+    cluster.start(OLD_FLAGS);
+    assert_eq!(cluster.connect().call("LREM log:list 1 e7"), Ok(1));
+    let backup = cluster.scratch().join("later");
+    assert!(cluster.command("backup").arg(&backup).output().unwrap().status.success());
+    cluster.stop();
+
+    let manifest = std::fs::read(backup.join("manifest.json")).unwrap();
+    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    assert!(manifest["format"].as_u64().unwrap() > 1);
+    let mut store = EmbeddedStore::open(&cluster.dir().join("coordinator")).unwrap();
+    let StoreReply::Contents(record) = store.call(StoreRequest::Read) else { panic!("no record") };
+    assert!(record.entries["head"][0] > 7);
 }
 
 #[test]

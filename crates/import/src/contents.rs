@@ -1,7 +1,6 @@
 //! A key's contents, as the commands that would make it. Equal values give equal commands.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
 
 use anyhow::bail;
 use redis::Value;
@@ -16,10 +15,6 @@ const STRING_PIECE_BYTES: usize = 32 << 20;
 /// How far off a deadline may be that was worked out from the time left, or is judged by another clock.
 pub const DEADLINE_TOLERANCE_MS: u64 = 2000;
 const NO_DEADLINE: i64 = -1;
-
-pub fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().expect("it is after 1970").as_millis() as u64
-}
 
 /// The default is that of a key which does not exist.
 #[derive(Default)]
@@ -68,8 +63,8 @@ impl Contents {
 
     /// The two ends are read at different times, and have different clocks. So what is about to expire
     /// may be at one of them alone, though nobody writes.
-    pub fn matches_but_for_expiry(&self, copy: &Contents) -> bool {
-        let soon_ms = now_ms() + DEADLINE_TOLERANCE_MS;
+    pub fn matches_but_for_expiry(&self, copy: &Contents, now_ms: u64) -> bool {
+        let soon_ms = now_ms + DEADLINE_TOLERANCE_MS;
         let is_soon_gone = |it: &Contents| {
             it.commands.is_empty() || it.deadline_ms.is_some_and(|at| at <= soon_ms)
         };
@@ -109,7 +104,7 @@ impl Contents {
 }
 
 /// Reads many keys in a few round trips. Only large values take more. A field is about to expire if
-/// its deadline is no later than `soon_ms`.
+/// its deadline is no later than `soon_ms`. That and all deadlines are in the target's time.
 pub fn read(
     server: &mut Server,
     keys: &[Vec<u8>],
@@ -123,7 +118,8 @@ pub fn read(
         [first_page(kind.as_deref().unwrap_or("none"), key), words![ask_deadline, key]]
     });
     let mut replies = server.pipeline(questions)?.into_iter();
-    let base_ms = if is_deadline_exact { 0 } else { now_ms() };
+    let (clock, now_ms) = (server.clock, server.clock.now_ms());
+    let to_target = |it| if is_deadline_exact { clock.to_target(it) } else { now_ms + it };
 
     let found = |(key, kind): (&Vec<u8>, anyhow::Result<String>)| {
         let (page, deadline) = replies.next().zip(replies.next()).expect("two for each key");
@@ -131,7 +127,7 @@ pub fn read(
         if kind == "none" || deadline == -2 {
             return Ok(Contents::default());
         }
-        let deadline_ms = u64::try_from(deadline).ok().map(|it| base_ms + it);
+        let deadline_ms = u64::try_from(deadline).ok().map(to_target);
         match read_value(server, &kind, key, page, soon_ms) {
             Ok(value) => Ok(Contents { deadline_ms, is_deadline_exact, ..value }),
             // A stream that expires while it is read gives errors.
@@ -264,7 +260,8 @@ fn field_deadlines(server: &mut Server, key: &[u8], fields: Words) -> anyhow::Re
         let head = words![b"HPEXPIRETIME", key, b"FIELDS", fields.len().to_string()];
         deadlines.extend(server.call::<Vec<i64>>([&head, fields].concat())?);
     }
-    Ok(deadlines)
+    let to_target = |at| u64::try_from(at).map_or(at, |at| server.clock.to_target(at) as i64);
+    Ok(deadlines.into_iter().map(to_target).collect())
 }
 
 fn setting(key: &[u8], value: &[u8]) -> Vec<Words> {

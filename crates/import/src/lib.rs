@@ -5,6 +5,7 @@
 //! nothing to do has verified the copy. Tidemark is reached by its durable port, so all that a pass
 //! read there is committed.
 
+mod clocks;
 mod connection;
 mod contents;
 mod libraries;
@@ -24,8 +25,9 @@ use anyhow::{Context, anyhow, ensure};
 pub use redis::ConnectionInfo;
 use tidemark_command::Database;
 
+use self::clocks::Clock;
 pub use self::connection::ClientCertificate;
-use self::contents::{Contents, DEADLINE_TOLERANCE_MS, now_ms, read};
+use self::contents::{Contents, DEADLINE_TOLERANCE_MS, read};
 use self::libraries::Libraries;
 use self::own_keys::OwnKeys;
 use self::server::{Server, Words, parse, words};
@@ -78,17 +80,23 @@ impl Pass {
     }
 }
 
-/// The first of these durable ports to get an answer from every shard. A paused node still accepts
-/// connections, and so does one that is cut off from the others.
-pub fn first_to_serve(gateways: Vec<ConnectionInfo>) -> anyhow::Result<ConnectionInfo> {
+/// The first of these durable ports to get an answer from every shard of the cluster with this id. A
+/// paused node still accepts connections, and so does one that is cut off, or has passed to another cluster.
+pub fn first_to_serve(
+    gateways: Vec<ConnectionInfo>,
+    cluster_id: &str,
+) -> anyhow::Result<ConnectionInfo> {
     let (sender, answers) = mpsc::channel();
     for gateway in gateways {
-        let sender = sender.clone();
-        thread::spawn(move || {
-            let size =
-                Server::connect(&gateway, None).and_then(|mut it| it.call(words![b"DBSIZE"]));
-            sender.send(size.map(|_: u64| gateway)).ok();
-        });
+        let (sender, cluster_id) = (sender.clone(), cluster_id.to_owned());
+        let ask = move || {
+            let mut server = Server::connect(&gateway, None)?;
+            server.call::<u64>(words![b"DBSIZE"])?;
+            let is_ours = server.info("tidemark_cluster_id")? == Some(cluster_id);
+            ensure!(is_ours, "{} belongs to another cluster", gateway.addr);
+            Ok(gateway)
+        };
+        thread::spawn(move || sender.send(ask()).ok());
     }
     drop(sender);
     let mut last_error = anyhow!("it has none");
@@ -128,6 +136,10 @@ pub fn import(options: &Options, mut progress: impl FnMut(&Pass)) -> anyhow::Res
             sources.masters[0].info(field)?.is_none_or(|mode| mode != "sentinel"),
             "the source is a Sentinel, which has no keys; give the address of its master"
         );
+    }
+    target.clock = Clock::of(&mut target)?;
+    for master in &mut sources.masters {
+        master.clock = Clock::of(master)?.set_against(target.clock);
     }
     let (databases, libraries) = (BTreeSet::new(), Libraries::new(options.may_overwrite));
     let mut import = Import {
@@ -233,6 +245,9 @@ impl Import<'_> {
             }
         }
         self.sources.require_current()?;
+        for server in self.sources.masters.iter_mut().chain([&mut self.target]) {
+            server.clock.require_steady(server)?;
+        }
         if self.options.may_overwrite {
             self.note_leftovers(&mut pass)?;
         }
@@ -273,8 +288,10 @@ impl Import<'_> {
         keys: &[Vec<u8>],
         pass: &mut Pass,
     ) -> anyhow::Result<()> {
-        let soon_ms = now_ms() + DEADLINE_TOLERANCE_MS;
+        let clock = self.target.clock;
+        let soon_ms = clock.now_ms() + DEADLINE_TOLERANCE_MS;
         let originals = read(&mut self.sources.masters[master], keys, soon_ms)?;
+        self.sources.require_same_history(master)?;
         let copies = read(&mut self.target, keys, soon_ms)?;
         let may_overwrite = self.options.may_overwrite;
         let (mut batch, mut batched, mut done) = (Vec::new(), Vec::new(), Vec::new());
@@ -287,11 +304,12 @@ impl Import<'_> {
                     continue;
                 }
             };
-            let is_change = !copy.as_ref().is_ok_and(|it| original.matches_but_for_expiry(it));
+            let is_change =
+                !copy.as_ref().is_ok_and(|it| original.matches_but_for_expiry(it, clock.now_ms()));
             // The target's clock may be ahead. That is no reason to bring back what is soon gone.
             let slack_ms = if is_change { DEADLINE_TOLERANCE_MS } else { 0 };
             let is_own = |copy: &anyhow::Result<Contents>| {
-                let due_ms = now_ms() + slack_ms;
+                let due_ms = clock.now_ms() + slack_ms;
                 copy.as_ref()
                     .is_ok_and(|it| self.own_keys.is_untouched((database, key), it, due_ms))
             };

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, bail, ensure};
 use redis::{ConnectionAddr, ConnectionInfo, FromRedisValue, Value, from_owned_redis_value};
 
+use crate::clocks::Clock;
 use crate::connection::{ClientCertificate, Connection};
 use crate::sibling::{self, HostAndPort};
 
@@ -33,6 +34,7 @@ pub struct Server {
     /// Redis has `PEXPIRETIME` from 7.0, and deadlines on a hash's fields from 7.4.
     pub has_exact_deadlines: bool,
     pub has_field_deadlines: bool,
+    pub clock: Clock,
 }
 
 impl Server {
@@ -49,6 +51,7 @@ impl Server {
             run_id: None,
             has_exact_deadlines: false,
             has_field_deadlines: false,
+            clock: Clock::unread(),
         };
         server.authenticate().with_context(failed)?;
         let known: Vec<Value> =

@@ -21,6 +21,8 @@ const MAX_CHAINED_REPLICAS: usize = 8;
 /// One server, or every master of a cluster.
 pub struct Sources {
     pub masters: Vec<Server>,
+    /// What each of them said as the first pass began.
+    histories: Vec<Replication>,
     /// The last slot of each range, and the master that has it.
     slots: BTreeMap<u16, usize>,
     is_cluster: bool,
@@ -35,6 +37,7 @@ impl Sources {
         let Some(ranges) = first.cluster_slots()? else {
             return Ok(Sources {
                 masters: vec![first],
+                histories: Vec::new(),
                 slots: BTreeMap::from([(u16::MAX, 0)]),
                 is_cluster: false,
             });
@@ -55,7 +58,7 @@ impl Sources {
             }
             slots.extend(places.iter().position(|it| *it == place).map(|at| (last_slot, at)));
         }
-        Ok(Sources { masters, slots, is_cluster: true })
+        Ok(Sources { masters, histories: Vec::new(), slots, is_cluster: true })
     }
 
     /// The databases that have keys, and how many.
@@ -71,7 +74,33 @@ impl Sources {
 
     /// Fails unless these servers have all of the source's data.
     pub fn require_current(&mut self) -> anyhow::Result<()> {
-        if self.is_cluster { self.require_agreed_slots() } else { catch_up(&mut self.masters[0]) }
+        if self.histories.is_empty() {
+            self.histories =
+                self.masters.iter_mut().map(Replication::of).collect::<Result<_, _>>()?;
+        }
+        if self.is_cluster { self.require_agreed_slots() } else { catch_up(&mut self.masters[0]) }?;
+        (0..self.masters.len()).try_for_each(|master| self.require_same_history(master))
+    }
+
+    /// Call it between reading from a server and acting on that. Replication can replace a server's
+    /// data with no restart of its own, and the target may then have the only copy.
+    pub fn require_same_history(&mut self, master: usize) -> anyhow::Result<()> {
+        let server = &mut self.masters[master];
+        let mut now = Replication::of(server)?;
+        for _ in 0..CATCH_UP_STEPS {
+            if now.master.is_none() || now.is_linked {
+                break;
+            }
+            std::thread::sleep(CATCH_UP_STEP);
+            now = Replication::of(server)?;
+        }
+        ensure!(
+            now.continues(&self.histories[master]),
+            "{} has lost or changed its master, or that has restarted, so it may have lost keys. \
+             Check that the master has its data, and import from that",
+            server.address()
+        );
+        Ok(())
     }
 
     /// The masters were listed by one node, which may be out of date. And while a slot moves, some of its
@@ -173,6 +202,8 @@ struct Replication {
     is_linked: bool,
     /// Names the stream of writes, which is the same all along a chain of replicas.
     id: Option<String>,
+    /// The stream that it had before it was last promoted.
+    former_id: Option<String>,
     offset: Option<u64>,
 }
 
@@ -184,8 +215,19 @@ impl Replication {
             master: info.remove("master_host").zip(port),
             is_linked: info.remove("master_link_status").is_some_and(|it| it == "up"),
             id: info.remove("master_replid"),
+            former_id: info.remove("master_replid2").filter(|it| it.contains(|c| c != '0')),
             offset: info.remove("master_repl_offset").and_then(|it| it.parse().ok()),
         })
+    }
+
+    /// A master draws a new id when it gets its first replica, which changes none of its data. A
+    /// replica keeps its old id while it loads other data, but its link is down then.
+    fn continues(&self, earlier: &Replication) -> bool {
+        match (&earlier.master, &self.master) {
+            (None, None) => self.former_id.is_none() || self.former_id == earlier.former_id,
+            (Some(_), Some(_)) => self.is_linked && self.id == earlier.id,
+            _ => false,
+        }
     }
 }
 

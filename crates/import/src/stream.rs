@@ -1,11 +1,12 @@
 //! A stream's entries, counters, groups and pending entries, as the commands that would make them.
 
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
 use anyhow::Context;
 use redis::Value;
 
-use crate::contents::{Contents, now_ms};
+use crate::contents::Contents;
 use crate::server::{Fields, Pages, Server, Words, field, parse, words};
 
 /// How far an idle time may be off, beyond the time that it took to read.
@@ -66,6 +67,11 @@ fn by_id(
         next = all.keys().next_back().filter(|_| is_full).and_then(|&last| after(last));
     }
     Ok(all)
+}
+
+/// Idle times are spans at both ends, so this command's own clock serves for them.
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().expect("it is after 1970").as_millis() as u64
 }
 
 /// Redis gives an idle time of -1 for an entry that was given back.

@@ -23,7 +23,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::fs::SECTOR_BYTES;
 
-pub(crate) const FORMAT_VERSION: u32 = 1;
+/// Raise it whenever an earlier release would misread a file or its payloads. Format 2 has the layout of
+/// format 1, but its lists may have gaps, which 0.3.0 takes for elements.
+pub(crate) const FORMAT_VERSION: u32 = 2;
 /// The size of a file's header, and of a record's.
 pub(crate) const HEADER_BYTES: usize = 48;
 const CHECKED_BYTES: usize = HEADER_BYTES - 8;

@@ -204,15 +204,17 @@ fn another_clusters_or_shards_files_are_neither_read_nor_touched() {
     }
 }
 
+fn set_format(bytes: &mut [u8], format: u8) {
+    bytes[8] = format;
+    let check = xxh3_64(&bytes[..40]);
+    bytes[40..48].copy_from_slice(&check.to_le_bytes());
+}
+
 #[test]
 fn a_later_format_is_refused_by_name() {
     let (dir, _, [_, _, c]) = Dir::with_abc(ONE_FILE);
-    dir.edit(0, |bytes| {
-        bytes[8] = 2;
-        let check = xxh3_64(&bytes[..40]);
-        bytes[40..48].copy_from_slice(&check.to_le_bytes());
-    });
-    assert!(matches!(dir.load(c), Err(LoadError::Format { format: 2, .. })));
+    dir.edit(0, |bytes| set_format(bytes, 3));
+    assert!(matches!(dir.load(c), Err(LoadError::Format { format: 3, .. })));
 }
 
 #[test]
@@ -220,10 +222,11 @@ fn the_format_on_disk_does_not_change_by_accident() {
     let (dir, mut rig, _) = Dir::with_abc(ONE_FILE);
     rig.write("d");
     rig.snapshot(&["abcd"]);
+    assert!(dir.files().iter().all(|path| fs::read(path).unwrap()[8] == 2));
     let bytes: Vec<_> = dir.files().iter().flat_map(|path| fs::read(path).unwrap()).collect();
     assert_eq!(
         (rig.writer.tip().checksum, xxh3_64(&bytes)),
-        (12520952745730581842, 13144132360981545892)
+        (12520952745730581842, 1436458648736575474)
     );
 }
 
@@ -233,6 +236,7 @@ fn the_files_of_releases_without_parity_load_count_and_pass_the_scrub() {
     let d = rig.write("d");
     rig.snapshot(&["abcd"]);
     (0..2).for_each(|file| dir.edit(file, |bytes| drop_parity(bytes)));
+    (0..2).for_each(|file| dir.edit(file, |bytes| set_format(bytes, 1)));
     let bytes: Vec<_> = dir.files().iter().flat_map(|path| fs::read(path).unwrap()).collect();
     assert_eq!(xxh3_64(&bytes), 11631483503523865566, "these are the bytes that 0.2 wrote");
 

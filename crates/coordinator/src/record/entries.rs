@@ -22,7 +22,7 @@ use crate::witnesses::{Marking, Nodes};
 use crate::{Contents, Swap};
 
 /// It is also raised when the nodes' files change, so that an older release stops before it reads them.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 const OLDEST_FORMAT: u32 = 2;
 const HEAD: &str = "head";
 pub(super) const CUT: &str = "cut";

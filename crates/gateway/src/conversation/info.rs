@@ -67,6 +67,7 @@ fn server(turn: &Turn, is_cluster: bool) -> Vec<String> {
         format!("redis_mode:{}", mode(is_cluster)),
         format!("tidemark_version:{}", env!("CARGO_PKG_VERSION")),
     ];
+    lines.extend(turn.core.view().map(|view| format!("tidemark_cluster_id:{}", view.cluster)));
     if let Some(&(id, started_at)) = turn.shared.process.start.get() {
         let seconds = (turn.now.time - started_at).as_secs();
         lines.extend([

@@ -388,7 +388,7 @@ impl Directory {
                 let (file, its_cluster, its_shard) = (self.path(name), its.cluster, its.shard);
                 Err(LoadError::Foreign { shard, file, cluster, its_cluster, its_shard })
             }
-            Some(FileHeader { format, .. }) if format != FORMAT_VERSION => {
+            Some(FileHeader { format, .. }) if !(1..=FORMAT_VERSION).contains(&format) => {
                 Err(LoadError::Format { shard, file: self.path(name), format })
             }
             _ => Ok(records),

@@ -53,7 +53,7 @@ pub enum LoadError {
     },
 
     #[error(
-        "shard {shard}: {file} has format {format} and this build reads format {FORMAT_VERSION}; \
+        "shard {shard}: {file} has format {format} and this build reads 1 to {FORMAT_VERSION}; \
          run the release that wrote it"
     )]
     Format { shard: ShardId, file: String, format: u32 },

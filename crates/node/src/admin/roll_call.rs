@@ -26,6 +26,11 @@ pub enum RollCallError {
          from the config the nodes that have left the cluster that you mean"
     )]
     Mixed(NodeId, NodeId),
+    #[error(
+        "no node says that it is of this cluster; see `tidemark status`, and check the config's \
+         addresses and peer secret"
+    )]
+    Unidentified,
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -65,6 +70,15 @@ pub fn without_strangers(mut cluster: Cluster) -> Result<Cluster, RollCallError>
     }
     cluster.roll.cluster = first.map(|(_, id)| id);
     Ok(cluster)
+}
+
+/// The id that a server must show, if it is reached by the password alone. A node that was silent may
+/// be of another cluster, which has the same password and another peer secret.
+pub fn identify(cluster: &Cluster) -> Result<ClusterId, RollCallError> {
+    match cluster.roll.cluster {
+        Some(id) => Ok(id),
+        None => without_strangers(cluster.clone())?.roll.cluster.ok_or(RollCallError::Unidentified),
+    }
 }
 
 /// Asks each node's first worker. Those that are down or silent are left out.

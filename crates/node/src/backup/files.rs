@@ -22,7 +22,8 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::BackupError;
 
-const FORMAT: u32 = 1;
+/// It is raised with the log's, whose payloads a backup holds.
+const FORMAT: u32 = 2;
 pub(super) const MANIFEST: &str = "manifest.json";
 pub(super) const CHUNK: Version = Version(0);
 
@@ -173,8 +174,9 @@ impl Manifest {
         })?;
         let manifest: Manifest =
             serde_json::from_slice(&text).map_err(|error| BackupError::damaged(&path, error))?;
-        if manifest.format != FORMAT {
-            let why = format!("its format is {}, and this version reads {FORMAT}", manifest.format);
+        if !(1..=FORMAT).contains(&manifest.format) {
+            let why =
+                format!("its format is {}, and this version reads 1 to {FORMAT}", manifest.format);
             return Err(BackupError::damaged(&path, why));
         }
         if manifest.checksum.is_some_and(|checksum| checksum != manifest.hash()) {
