@@ -22,7 +22,8 @@ var (
 // Run calls action, and returns its error once all of its commands are committed. If a rollback takes
 // some, Run acknowledges it and calls action again. The commands that were kept then give their
 // earlier replies, and do not run twice. So action must send the same commands whenever it gets the
-// same replies, and send them through its argument. The session refuses every other call meanwhile.
+// same replies, and send them through its argument. A loop over a Go map does not, since its
+// order is random. The session refuses every other call meanwhile.
 //
 // If ctx ends first, or a command's context does, the error is [ErrAbandoned].
 func (s *Session) Run(ctx context.Context, action func(*Action) error) error {
@@ -35,7 +36,7 @@ func (s *Session) Run(ctx context.Context, action func(*Action) error) error {
 		}
 		s.isActing = true
 		defer func() { s.isActing = false }()
-		log := &actionLog{session: s, start: s.Issued()}
+		log := &actionLog{session: s, start: s.Issued(), orders: map[string]lastMoment{}}
 		for {
 			outcome := log.play(action)
 			if isCommitted, err := log.finish(ctx, outcome); err != nil {
@@ -108,6 +109,8 @@ type actionLog struct {
 	hasOverlapped atomic.Bool
 	// The error of a command whose context ended. The action sends nothing behind that.
 	interruption error
+	// By each order's key. A replay gives it no more time.
+	orders map[string]lastMoment
 }
 
 type entry struct {
@@ -156,18 +159,29 @@ func (l *actionLog) execute(ctx context.Context, command words) (any, error) {
 
 func (l *actionLog) send(ctx context.Context, command words) (any, error) {
 	s := l.session
-	reply, err := s.execute(ctx, command)
-	for s.ended == nil && (s.inDoubt != nil || errors.Is(err, ErrUnavailable)) {
+	sendBy := l.lastMomentOf(command)
+	reply, err := s.execute(ctx, command, sendBy)
+	for s.ended == nil && !errors.Is(err, errTooLate) && (s.inDoubt != nil || errors.Is(err, ErrUnavailable)) {
 		if l.interruption = s.client.sleep(ctx, actionPause); l.interruption != nil {
 			break
 		}
 		if s.inDoubt != nil {
 			reply, err = s.resolve(ctx)
 		} else {
-			reply, err = s.execute(ctx, command)
+			reply, err = s.execute(ctx, command, sendBy)
 		}
 	}
 	return reply, err
+}
+
+func (l *actionLog) lastMomentOf(command words) lastMoment {
+	if !command.isChainOnce() {
+		return lastMoment{}
+	}
+	if _, ok := l.orders[command[2]]; !ok {
+		l.orders[command[2]] = lastMomentOf(command)
+	}
+	return l.orders[command[2]]
 }
 
 // finish ends one play of the action. It gives false if a rollback has been acknowledged, and the

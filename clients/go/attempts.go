@@ -17,7 +17,7 @@ var (
 	// Those that depend on the gateway's version too, so that another may have run the command.
 	// A server that knows no SESSION says nothing of the command, and is left out.
 	neverRunsThere = regexp.MustCompile(`(?i)^ERR (unknown command |wrong number of arguments` +
-		`|a session runs only|\S+ is not supported` +
+		`|a session runs only|Protocol error: malformed command|\S+ is not supported` +
 		`|a chain|'\S+' (is not allowed in|must come before) a chain|.*none of the chain ran$)`)
 	knowsNoSessions = regexp.MustCompile(`(?i)^ERR unknown command 'SESSION'`)
 )
@@ -47,7 +47,7 @@ type attempts struct {
 	client   *Client
 	ctx      context.Context
 	patience time.Duration
-	// No attempt starts later than this.
+	// No pause before an attempt ends later than this.
 	deadline time.Time
 	pause    time.Duration
 	gateway  int
@@ -75,6 +75,9 @@ func (a *attempts) next() bool {
 		a.pause = firstPause
 		return true
 	}
+	if a.cause == errTooLate {
+		return false
+	}
 	a.passOver()
 	isLate := !time.Now().Add(a.pause).Before(a.deadline)
 	if a.areUnanimous() || (isLate && !a.isNewRefusal) {
@@ -90,14 +93,14 @@ func (a *attempts) next() bool {
 	return true
 }
 
-// passOver leaves a gateway that has failed, for later calls too. If the caller merely gave up, a PING decides that.
+// passOver leaves a gateway that has failed, for later calls too. If the caller merely gave up, the gateway is asked.
 func (a *attempts) passOver() {
 	client, failed, following := a.client, a.gateway, (a.gateway+1)%len(a.client.gateways)
 	leave := func() { client.preferred.CompareAndSwap(int32(failed), int32(following)) }
 	if a.ctx.Err() == nil {
 		leave()
 	} else {
-		client.gateways[failed].ifSilent(leave)
+		client.gateways[failed].ifUseless(leave)
 	}
 	a.gateway = following
 }
@@ -110,7 +113,10 @@ func (a *attempts) send(l lane, r request) result {
 	if lacksTime || len(a.silent) < len(a.client.gateways)-1 {
 		l |= hasFallback
 	}
-	got := a.client.gateways[a.gateway].send(a.ctx, l, r)
+	got := result{fate: notSent, err: errTooLate}
+	if !r.sendBy.hasPassed() {
+		got = a.client.gateways[a.gateway].send(a.ctx, l, r)
+	}
 	a.cause = got.err
 	if got.isSilence() {
 		if a.silent == nil {

@@ -108,6 +108,10 @@ func TestOnlyAnIdempotentCommandIsSentAgain(t *testing.T) {
 	expect(t, must(client.DoIdempotent(background, "GET", "counter")), "1")
 	_, err = client.Do(background, "LPOP", "counter")
 	expect(t, HasCode(err, "WRONGTYPE"), true)
+	for _, do := range []func(context.Context, ...any) (any, error){client.Do, client.DoIdempotent} {
+		_, err = do(background, "EVAL", "return {err = ' odd'}", 1, "n")
+		errorOf[*CommandError](t, err)
+	}
 }
 
 func pay(from string, amount int) []Command {
@@ -250,6 +254,7 @@ func TestASilentServerIsLeftAlthoughItsOnlyCallerGivesUpFirst(t *testing.T) {
 	giveUp(session.Do)
 	cluster.Until(t, "the worker to be left", func() bool { return !worker.isReachable.Load() })
 
+	must(client.Do(background, "PING")) // Without a connection, the write would be taken back unsent.
 	first := client.preferred.Load()
 	mute.address.Store(client.gateways[first].address)
 	giveUp(client.Do)

@@ -3,9 +3,11 @@ package tidemark
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -21,7 +23,8 @@ const (
 
 var (
 	errTimeout = errors.New("no reply in time")
-	errSilent  = errors.New("the server is silent")
+	errSilent  = errors.New("the server is silent, or cut off from its cluster")
+	errHungUp  = errors.New("the connection was ended, so that a write which was given up cannot run late")
 )
 
 // A fate is what came of sending a request once.
@@ -60,12 +63,19 @@ type request struct {
 	prefix, command words
 	// How much longer than usual its reply may take.
 	blocks time.Duration
+	sendBy lastMoment
+	// It has no token, and must not run long after its call has returned.
+	mustNotLinger bool
 }
 
 // An exchange is a request that has no reply yet.
 type exchange struct {
 	madeAt time.Time
 	blocks time.Duration
+	sendBy lastMoment
+	// How much of the buffer it takes, while it is unsent.
+	bytes       int
+	isAbandoned bool
 	// Its reply must be a token and a value. Any other shape shows that replies are out of step.
 	takesToken bool
 	done       chan result
@@ -88,19 +98,22 @@ type pipeline struct {
 	owed        []*exchange
 	unsentCount int
 	answers     int
+	// It takes no more requests, and ends once those that were sent are answered.
+	isHangingUp bool
+	hasHungUp   bool
 }
 
-// openPipeline connects in the background. With isSilent, it fails as soon as that says so.
+// openPipeline connects in the background. While a reply is late it calls isHopeless, and fails if that says so.
 func openPipeline(
 	life context.Context,
 	connect func(context.Context) (net.Conn, error),
 	timeout time.Duration,
-	isSilent func() bool,
+	isHopeless func(blocks time.Duration) bool,
 ) *pipeline {
 	p := &pipeline{wake: make(chan struct{}, 1)}
 	p.life, p.close = context.WithCancelCause(life)
 	context.AfterFunc(p.life, p.failOwed)
-	go p.watch(timeout, isSilent)
+	go p.watch(timeout, isHopeless)
 	go func() {
 		socket, err := connect(p.life)
 		if err != nil {
@@ -114,36 +127,115 @@ func openPipeline(
 	return p
 }
 
-// send waits for the reply. If ctx ends first, the request keeps its place, and its reply is dropped.
+// send waits for the reply, or for ctx to end.
 func (p *pipeline) send(ctx context.Context, r request) result {
 	if err := ctx.Err(); err != nil {
 		return result{fate: notSent, err: err}
 	}
 	e := exchanges.Get().(*exchange)
-	e.madeAt, e.blocks, e.takesToken = time.Now(), r.blocks, len(r.prefix) > 0
+	e.madeAt, e.blocks, e.sendBy, e.takesToken = time.Now(), r.blocks, r.sendBy, len(r.prefix) > 0
 	p.mu.Lock()
+	if p.isHangingUp {
+		p.mu.Unlock()
+		return result{fate: notSent, err: errHungUp}
+	}
 	if p.life.Err() != nil {
 		p.mu.Unlock()
 		return result{fate: notSent, err: p.reason()}
 	}
+	before := len(p.unsent)
 	p.unsent = appendRequest(p.unsent, r.prefix, r.command)
+	e.bytes = len(p.unsent) - before
 	p.owed = append(p.owed, e)
 	p.unsentCount++
 	isFirst := p.unsentCount == 1
 	p.mu.Unlock()
 	if isFirst {
-		select {
-		case p.wake <- struct{}{}:
-		default:
-		}
+		p.wakeWriter()
 	}
 	select {
 	case got := <-e.done:
 		exchanges.Put(e)
 		return got
 	case <-ctx.Done():
-		return result{fate: noAnswer, err: ctx.Err()}
+		return p.abandon(e, ctx.Err(), r.mustNotLinger)
 	}
+}
+
+func (p *pipeline) wakeWriter() {
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+}
+
+// abandon takes a request back if it is unsent. Otherwise it keeps its place, and its reply is dropped.
+func (p *pipeline) abandon(e *exchange, why error, mustNotLinger bool) result {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.takeBack(why, func(it *exchange) bool { return it == e })
+	select {
+	case got := <-e.done:
+		return got
+	default:
+	}
+	e.isAbandoned = true
+	if mustNotLinger || p.isHangingUp {
+		// Nearly always the reply is about to come, and the connection can be kept.
+		time.AfterFunc(stalledAfter-time.Since(e.madeAt), func() { p.hangUpOn(e) })
+	}
+	return result{fate: noAnswer, err: why}
+}
+
+// takeBack fails the unsent requests that are chosen. The caller holds the lock.
+func (p *pipeline) takeBack(why error, isChosen func(*exchange) bool) {
+	sent := len(p.owed) - p.unsentCount
+	if !slices.ContainsFunc(p.owed[sent:], isChosen) {
+		return
+	}
+	owed, rest, unsent := p.owed[:sent], p.unsent, p.unsent[:0]
+	for _, e := range p.owed[sent:] {
+		packed := rest[:e.bytes]
+		if rest = rest[e.bytes:]; isChosen(e) {
+			e.done <- result{fate: notSent, err: why}
+		} else {
+			owed, unsent = append(owed, e), append(unsent, packed...)
+		}
+	}
+	p.owed, p.unsent, p.unsentCount = owed, unsent, len(owed)-sent
+}
+
+// hangUpOn keeps an abandoned write from landing on what its caller writes next. A gateway that has
+// been held up drops the writes of a client that has hung up. Only the sending side is closed while
+// other callers wait, so they still get their replies.
+func (p *pipeline) hangUpOn(e *exchange) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.Contains(p.owed, e) {
+		return
+	}
+	p.isHangingUp = true
+	p.takeBack(errHungUp, func(*exchange) bool { return true })
+	if !slices.ContainsFunc(p.owed, func(it *exchange) bool { return !it.isAbandoned }) {
+		p.close(errHungUp)
+		return
+	}
+	p.wakeWriter()
+	// The writer may be stuck behind a full socket.
+	time.AfterFunc(suspectAfter, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if !p.hasHungUp {
+			p.close(errHungUp)
+		}
+	})
+}
+
+// isSpent reports whether it takes no more requests.
+func (p *pipeline) isSpent() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.isHangingUp || p.isClosed()
 }
 
 // backlog gives how many replies are owed, and for how long the oldest has been.
@@ -176,6 +268,11 @@ func (p *pipeline) write(socket net.Conn) error {
 			p.mu.Unlock()
 			return nil
 		}
+		if p.isHangingUp {
+			p.mu.Unlock()
+			return p.hangUp(socket)
+		}
+		p.takeBack(errTooLate, func(e *exchange) bool { return e.sendBy.hasPassed() })
 		batch, p.unsent, p.unsentCount = p.unsent, batch[:0], 0
 		p.mu.Unlock()
 		if _, err := socket.Write(batch); err != nil {
@@ -185,6 +282,24 @@ func (p *pipeline) write(socket net.Conn) error {
 			batch = nil
 		}
 	}
+}
+
+// hangUp closes the sending side, and waits for the server to close the other.
+func (p *pipeline) hangUp(socket net.Conn) error {
+	layers := []net.Conn{socket}
+	if secure, ok := socket.(*tls.Conn); ok {
+		layers = append(layers, secure.NetConn())
+	}
+	for _, layer := range layers {
+		if half, ok := layer.(interface{ CloseWrite() error }); !ok || half.CloseWrite() != nil {
+			return errHungUp
+		}
+	}
+	p.mu.Lock()
+	p.hasHungUp = true
+	p.mu.Unlock()
+	<-p.life.Done()
+	return nil
 }
 
 func (p *pipeline) read(socket net.Conn) error {
@@ -234,7 +349,7 @@ func (p *pipeline) failOwed() {
 }
 
 // watch keeps every request's timeout, so that no call needs a timer.
-func (p *pipeline) watch(timeout time.Duration, isSilent func() bool) {
+func (p *pipeline) watch(timeout time.Duration, isHopeless func(blocks time.Duration) bool) {
 	ticks := time.NewTicker(suspectAfter)
 	defer ticks.Stop()
 	oldest := func() (waited, blocks time.Duration, answers int) {
@@ -254,7 +369,7 @@ func (p *pipeline) watch(timeout time.Duration, isSilent func() bool) {
 		waited, blocks, before := oldest()
 		if waited-blocks > timeout {
 			p.close(errTimeout)
-		} else if waited >= suspectAfter && isSilent != nil && isSilent() {
+		} else if waited >= suspectAfter && isHopeless(blocks) {
 			if _, _, after := oldest(); after == before {
 				p.close(errSilent)
 			}

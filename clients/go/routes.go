@@ -137,7 +137,7 @@ func (w *worker) send(ctx context.Context, l lane, r request) result {
 	case got.fate == answered:
 		w.probes.reset()
 	case ctx.Err() != nil:
-		w.server.ifSilent(w.leave)
+		w.server.ifUseless(w.leave)
 	// One that is cut off from its cluster gives the last two for ever, and never MOVED.
 	case got.isSilence(), code == "BADTOKEN", code == "NOAUTH", code == "INDOUBT", code == "TRYAGAIN":
 		w.leave()

@@ -35,6 +35,8 @@ const (
 	tokenless
 	// It is a data command of no session, which the session port cannot run.
 	plain
+	// It is for a shard that is out of service, so it would hold up all others.
+	isDown
 	laneCount
 )
 
@@ -61,6 +63,8 @@ type server struct {
 	// When it last answered a PING, which many blocked connections can share.
 	pongAt      atomic.Pointer[time.Time]
 	isSuspected atomic.Bool
+	lookMu      sync.Mutex
+	outlook     atomic.Pointer[outlook]
 }
 
 // send sends a request once.
@@ -68,14 +72,22 @@ func (s *server) send(ctx context.Context, l lane, r request) result {
 	if r.blocks > 0 {
 		return s.sendBlocking(ctx, l|hasFallback, r)
 	}
-	return s.shared(l).send(ctx, r)
+	if s.isForDownShard(r.command) {
+		l |= isDown
+	}
+	for {
+		// Another caller's hang-up is nothing against this server.
+		if got := s.shared(l).send(ctx, r); got.fate != notSent || got.err != errHungUp {
+			return got
+		}
+	}
 }
 
 // shared keeps to the first connection that moves, so that many requests share each write.
 func (s *server) shared(l lane) *pipeline {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lanes[l] = slices.DeleteFunc(s.lanes[l], (*pipeline).isClosed)
+	s.lanes[l] = slices.DeleteFunc(s.lanes[l], (*pipeline).isSpent)
 	var best *pipeline
 	var shortest time.Duration
 	for _, p := range s.lanes[l] {
@@ -124,7 +136,7 @@ func (s *server) sendBlocking(ctx context.Context, l lane, r request) result {
 func (s *server) askAside(command ...string) result {
 	s.mu.Lock()
 	if s.aside == nil || s.aside.isClosed() {
-		s.aside = s.open(0)
+		s.aside = s.openWith(0, func(time.Duration) bool { return false })
 	}
 	aside := s.aside
 	s.mu.Unlock()
@@ -145,13 +157,13 @@ func (s *server) isSilent() bool {
 	return false
 }
 
-// ifSilent asks in the background, for a caller that has given up. Callers whose contexts are all
-// shorter than that question would otherwise keep to a dead machine.
-func (s *server) ifSilent(leave func()) {
+// ifUseless asks in the background, for a caller that has given up. Callers whose contexts are all
+// short would otherwise keep to a machine that is dead or cut off, since they never see it fail.
+func (s *server) ifUseless(leave func()) {
 	if s.isSuspected.CompareAndSwap(false, true) {
 		go func() {
 			defer s.isSuspected.Store(false)
-			if s.isSilent() {
+			if s.isSilent() || s.isCutOff() {
 				leave()
 			}
 		}()
@@ -159,12 +171,22 @@ func (s *server) ifSilent(leave func()) {
 }
 
 func (s *server) open(l lane) *pipeline {
-	var isSilent func() bool
-	if l&hasFallback != 0 {
-		isSilent = s.isSilent
-	}
+	return s.openWith(l, func(blocks time.Duration) bool {
+		if l&hasFallback != 0 && s.isSilent() {
+			return true
+		}
+		// A gateway that is cut off fails other commands by itself, but lets these wait for ever.
+		if blocks > 0 {
+			return s.isCutOff()
+		}
+		s.look()
+		return false
+	})
+}
+
+func (s *server) openWith(l lane, isHopeless func(blocks time.Duration) bool) *pipeline {
 	connect := func(ctx context.Context) (net.Conn, error) { return s.connect(ctx, l) }
-	return openPipeline(s.client.life, connect, s.client.options.Timeout, isSilent)
+	return openPipeline(s.client.life, connect, s.client.options.Timeout, isHopeless)
 }
 
 func (s *server) connect(ctx context.Context, l lane) (net.Conn, error) {
@@ -175,6 +197,10 @@ func (s *server) connect(ctx context.Context, l lane) (net.Conn, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	// Otherwise the system would go on sending a closed connection's requests, for minutes.
+	if tcp, ok := raw.(interface{ SetLinger(int) error }); ok {
+		tcp.SetLinger(0)
+	}
 	socket := raw
 	if s.tls != nil {
 		config := s.tls.Clone()

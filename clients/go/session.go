@@ -1,6 +1,7 @@
 package tidemark
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type Session struct {
 	usedAt time.Time
 	// Set from when a command is sent until its outcome is known.
 	inDoubt words
+	// Of the latest command.
+	sendBy lastMoment
 	// Why the session is over.
 	ended    error
 	isActing bool
@@ -105,7 +108,7 @@ func (s *Session) Chain(ctx context.Context, steps ...Command) ([]any, error) {
 }
 
 // ChainOnce is [Client.ChainOnce] as an operation of this session. The code OOM is no outcome, so
-// make that call again.
+// make that call again. If it is still in doubt after half of keep, the doubt is final.
 func (s *Session) ChainOnce(ctx context.Context, key string, keep time.Duration, steps ...Command) ([]any, error) {
 	return runner(s.call).once(ctx, key, keep, steps)
 }
@@ -171,7 +174,7 @@ func exclusively[T any](s *Session, call func() (T, error)) (none T, _ error) {
 }
 
 func (s *Session) call(ctx context.Context, command words) (any, error) {
-	return exclusively(s, func() (any, error) { return s.execute(ctx, command) })
+	return exclusively(s, func() (any, error) { return s.execute(ctx, command, lastMomentOf(command)) })
 }
 
 func (s *Session) checkResolved() error {
@@ -197,7 +200,7 @@ func (s *Session) checkUsable() error {
 	return nil
 }
 
-func (s *Session) execute(ctx context.Context, command words) (any, error) {
+func (s *Session) execute(ctx context.Context, command words, sendBy lastMoment) (any, error) {
 	if err := s.checkUsable(); err != nil {
 		return nil, err
 	}
@@ -214,7 +217,7 @@ func (s *Session) execute(ctx context.Context, command words) (any, error) {
 	if err := command.checkSize(words{"SESSION", "RETRY", s.token}); err != nil {
 		return nil, err
 	}
-	s.worker = s.client.routes.workerFor(command)
+	s.worker, s.sendBy = s.client.routes.workerFor(command), sendBy
 	if err := s.keepUp(ctx); err != nil {
 		return nil, err
 	}
@@ -253,7 +256,7 @@ func (s *Session) keepUp(ctx context.Context) error {
 
 // sendFirst sends a command until it is answered or may have run. It fails only if it has no effect.
 func (s *Session) sendFirst(ctx context.Context, command words) (result, error) {
-	first := request{prefix: words{"SESSION", "DO", s.token}, command: command}
+	first := request{prefix: words{"SESSION", "DO", s.token}, command: command, sendBy: s.sendBy}
 	if worker := s.worker; worker != nil {
 		got := worker.send(ctx, 0, first)
 		if got.fate == answered {
@@ -290,7 +293,7 @@ func (s *Session) sendFirst(ctx context.Context, command words) (result, error) 
 
 func (s *Session) resolve(ctx context.Context) (any, error) {
 	command := s.inDoubt
-	retry := request{words{"SESSION", "RETRY", s.token}, command, blockingTime(command)}
+	retry := request{prefix: words{"SESSION", "RETRY", s.token}, command: command, blocks: blockingTime(command), sendBy: s.sendBy}
 	tries := s.client.attempts(ctx, s.client.options.Patience)
 	for tries.next() {
 		switch got := tries.send(mayWait, retry); {
@@ -306,7 +309,9 @@ func (s *Session) resolve(ctx context.Context) (any, error) {
 			tries.noteRefusal()
 		}
 	}
-	if refusal := tries.badToken(); refusal != nil {
+	// A retry would begin an order that has not run, so a late one is not safe either.
+	if refusal := tries.badToken(); refusal != nil || tries.cause == errTooLate {
+		refusal = cmp.Or(refusal, errTooLate)
 		doubt := &InDoubtError{command.clone(), true, refusal}
 		s.ended = fmt.Errorf("%w: %v", ErrEnded, doubt)
 		return nil, doubt

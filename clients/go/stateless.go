@@ -22,7 +22,6 @@ func (c *Client) ChainOnce(ctx context.Context, key string, keep time.Duration, 
 	if err != nil {
 		return nil, err
 	}
-	// A repeat that came after the key had expired would run again.
 	return Values(c.sendTokenless(ctx, command, mayWait, min(c.options.Patience, keep/2), true))
 }
 
@@ -61,7 +60,7 @@ var namesAStep = regexp.MustCompile(`, in command \d+ \('\w+'\)$`)
 // isOutcome tells an error that is the command's reply from one that is about this attempt.
 func isOutcome(command words, got result, mayRepeat bool) bool {
 	switch code := got.code(); {
-	case code == "", code == "INDOUBT":
+	case got.fate != refused, code == "INDOUBT":
 		return false
 	case !mayRepeat:
 		return true
@@ -81,9 +80,11 @@ func (c *Client) sendTokenless(ctx context.Context, command words, l lane, patie
 		return nil, err
 	}
 	mayHaveRun := false
+	r := request{command: command, blocks: blockingTime(command), sendBy: lastMomentOf(command)}
+	r.mustNotLinger = !mayRepeat || command.isChainOnce()
 	tries := c.attempts(ctx, patience)
 	for tries.next() {
-		switch got := tries.send(l|tokenless, request{command: command, blocks: blockingTime(command)}); {
+		switch got := tries.send(l|tokenless, r); {
 		case got.fate == answered:
 			return outcomeOf(command, got.reply)
 		case isOutcome(command, got, mayRepeat):
@@ -96,6 +97,9 @@ func (c *Client) sendTokenless(ctx context.Context, command words, l lane, patie
 			return nil, &InDoubtError{command.clone(), true, got.err}
 		case got.leavesDoubt():
 			mayHaveRun = true
+		// An earlier call may have run, so this is no refusal of the order.
+		case got.code() == "OOM" && command.isChainOnce() && !mayHaveRun:
+			return nil, unavailable(got.err)
 		case got.fate == refused && !got.isOutage() && !mayHaveRun:
 			return nil, &RefusedError{got.err.Error()}
 		case got.neverRunsThere(), !mayHaveRun && (got.isWrongPassword() || got.err == errSessionPort):

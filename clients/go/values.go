@@ -153,20 +153,42 @@ func Strings(reply any, err error) ([]string, error) {
 	return texts, nil
 }
 
+// Fields are names and their values, in the order of their reply. A Go map has another order in
+// each loop, so [Session.Run] could not replay an action that looped over one.
+type Fields struct {
+	names  []string
+	values map[string]string
+}
+
+// Names gives each name, always in the same order.
+func (f Fields) Names() []string { return slices.Clone(f.names) }
+
+// Get gives a name's value, or "" if there is none.
+func (f Fields) Get(name string) string { return f.values[name] }
+
+// Has reports whether a name is there.
+func (f Fields) Has(name string) bool { _, ok := f.values[name]; return ok }
+
+// Len gives the number of names.
+func (f Fields) Len() int { return len(f.names) }
+
 // Map is like [Int], for names and values in turn, as HGETALL gives them.
-func Map(reply any, err error) (map[string]string, error) {
+func Map(reply any, err error) (Fields, error) {
 	texts, err := Strings(reply, err)
 	if err != nil {
-		return nil, err
+		return Fields{}, err
 	}
 	if len(texts)%2 != 0 {
-		return nil, fmt.Errorf("tidemark: a reply of %d items is not made of pairs", len(texts))
+		return Fields{}, fmt.Errorf("tidemark: a reply of %d items is not made of pairs", len(texts))
 	}
-	pairs := make(map[string]string, len(texts)/2)
+	fields := Fields{values: make(map[string]string, len(texts)/2)}
 	for at := 0; at < len(texts); at += 2 {
-		pairs[texts[at]] = texts[at+1]
+		if !fields.Has(texts[at]) {
+			fields.names = append(fields.names, texts[at])
+		}
+		fields.values[texts[at]] = texts[at+1]
 	}
-	return pairs, nil
+	return fields, nil
 }
 
 func as[T any](reply any, err error) (value T, _ error) {

@@ -3,6 +3,7 @@ package tidemark
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -67,7 +68,7 @@ func TestRepliesAreConvertedOrRefused(t *testing.T) {
 	if got, err := Float("inf", nil); !math.IsInf(got, 1) || err != nil {
 		t.Error(got, err)
 	}
-	if got, err := Map([]any{"sword", "1"}, nil); len(got) != 1 || got["sword"] != "1" || err != nil {
+	if got, err := Map([]any{"sword", "1", "axe", "2"}, nil); fmt.Sprint(got.Names()) != "[sword axe]" || got.Get("sword") != "1" || err != nil {
 		t.Error(got, err)
 	}
 	if _, err := Strings([]any{"a", nil}, nil); err != ErrNil {

@@ -666,6 +666,15 @@ class Scenarios(unittest.TestCase):
         self.assertEqual([ann("issued"), bob("issued")], [2, 4])
         self.assert_purses(100, 70)
 
+    @needs("gateways")
+    def test_a_named_trade_is_not_sent_after_half_of_its_seconds(self):
+        ann = self.start_trading()
+        # No gateway sees an attempt, so each retry would begin it.
+        with self.proxy.rule("order:1", answer=b"-INDOUBT no\r\n"), self.fails("in doubt", is_final=True):
+            ann("once", "order:1", 4, "gold:{b}", "gold:{a}", 30)
+        with self.fails("ended"):
+            ann.resolve()
+
     def test_another_process_gets_the_outcome_of_a_named_trade_whose_client_and_worker_died(self):
         ann, order = self.start_trading(*PATIENT, nodes=3), ("order:{a}", 600, "gold:{b}", "gold:{a}", 30)
         worker = self.cluster.pid("worker", 0)

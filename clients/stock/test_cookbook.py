@@ -5,6 +5,7 @@ import random
 import re
 import sqlite3
 import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -24,6 +25,18 @@ class Cookbook(unittest.TestCase):
         exec(code.replace('"127.0.0.1", 6384', f'"{HOST}", {self.proxy.port}'), names)  # noqa: S102
         self.enterContext(names["db"])
         return SimpleNamespace(**names)
+
+    def test_an_order_is_not_sent_again_after_a_suspension(self) -> None:
+        book = self.open_book()
+        book.db.ping()
+        self.proxy.cuts_next_reply = True
+        # The wall clock leaps once the order has left, and the monotonic one does not.
+        book.once.__globals__["time"] = SimpleNamespace(
+            monotonic=time.monotonic, sleep=time.sleep, time=lambda: time.time() + 3600 * (b"ONCE" in b"".join(self.proxy.requests))
+        )
+        with self.assertRaises(TimeoutError):
+            book.once("order", ("INCR", "n"))
+        self.assertEqual(b"".join(self.proxy.requests).count(b"ONCE"), 1)
 
     def test_a_purchase_runs_once_through_a_cut_and_a_stall(self) -> None:
         book = self.open_book("--op-timeout-ms", "200", "--lease-ms", "60000", "--max-loss-ms", "60000")

@@ -18,6 +18,7 @@ from redis import RedisError, ResponseError
 from ._commands import Conversion
 from ._errors import BadTokenError, Command, InDoubtError, RollbackError, TidemarkError, UnavailableError, UnresolvedError
 from ._gateways import copy_of
+from ._orders import LastMoment, last_moment_of
 from ._protocol import Outcome, SessionState, Steps
 from ._replies import text_of
 
@@ -60,6 +61,8 @@ class ActionLog:
         # Those that a rollback took, and whose places no command has taken yet.
         self._lost: list[Entry] = []
         self._has_changed_course = False
+        # By each order's key. A replay gives it no more time.
+        self._orders: dict[object, LastMoment] = {}
         # What this run of the action was given. No other may send commands.
         self.sender: object = None
         # Whether one of its calls was refused beside another. A replay might admit that call, so there is none.
@@ -128,14 +131,18 @@ class ActionLog:
                 yield PAUSE_S
 
     def _send(self, command: Command, conversion: Conversion | None) -> Steps[Outcome]:
-        attempt = self._state.execute(command, conversion, is_action=True)
+        if send_by := last_moment_of(command):
+            send_by = self._orders.setdefault(command[2], send_by)
+        attempt = self._state.execute(command, conversion, True, send_by)
         while True:
             try:
                 return (yield from attempt)
             except (RedisError, BadTokenError) as refusal:
                 return Outcome(self._state.progress, refusal)
-            except UnavailableError:
-                attempt = self._state.execute(command, conversion, is_action=True)
+            except UnavailableError as outage:
+                if self._state.is_too_late:
+                    return Outcome(self._state.progress, outage)
+                attempt = self._state.execute(command, conversion, True, send_by)
             except InDoubtError as doubt:
                 if doubt.is_final or self._state.is_closed:
                     raise

@@ -40,6 +40,7 @@ from ._gateways import (
     aside,
     copy_of,
 )
+from ._orders import LastMoment, last_moment_of
 from ._refusals import NEVER_RUNS, NEVER_RUNS_THERE, Refusals, code_of, may_do_better
 from ._replies import text_of
 from ._routes import LIST_SLOTS, Worker, blocking_time_s
@@ -126,6 +127,8 @@ class SessionState:
         # How to convert the reply to the latest command, also if `resolve` gives it.
         self._conversion: Conversion | None = None
         self._keeps_raw_reply = False
+        # When the latest command may last be sent, if it is an order.
+        self._send_by: LastMoment | None = None
         # The worker of the latest command, which is also the first to be asked about the session.
         self._worker: Worker | None = None
         # How long its calls have waited in batches for other sessions' blocking commands.
@@ -134,6 +137,10 @@ class SessionState:
     @property
     def is_closed(self) -> bool:
         return self._gateways.is_closed
+
+    @property
+    def is_too_late(self) -> bool:
+        return self._send_by is not None and self._send_by.has_passed()
 
     def start(self) -> Steps[None]:
         token = yield from self._ask("NEW")
@@ -146,8 +153,9 @@ class SessionState:
         # The first call will hear of it again. Until that has raised it, it cannot be acknowledged.
         self.progress = self.progress._replace(rolled_back_to=None)
 
-    def execute(self, command: Command, conversion: Conversion | None, is_action: bool = False) -> Steps[Outcome]:
+    def execute(self, command: Command, conversion: Conversion | None, is_action: bool = False, send_by: LastMoment | None = None) -> Steps[Outcome]:
         self._check_usable()
+        self._send_by = send_by or last_moment_of(command)
         if self.progress.unfinished and not is_action:
             yield from self.check_ready(self._patience_s)
         if conversion and EMPTY_RESPONSE in conversion.options:  # `mget([])` needs no answer.
@@ -190,6 +198,8 @@ class SessionState:
         refusals, blocks_s = Refusals(self._gateways.count), blocking_time_s(command)
         for pause_s, gateway, has_fallback in self._attempts(self._patience_s, refusals, blocks_s):
             yield pause_s
+            if self.is_too_late:
+                break
             self.progress = before.doubting(command)
             may_wait = pause_s > 0 or _is_chain(command)
             result = yield Request(gateway, packed, may_wait, has_fallback=has_fallback or blocks_s > 0, blocks_s=blocks_s)
@@ -220,6 +230,8 @@ class SessionState:
         result, refusals, blocks_s = None, Refusals(self._gateways.count), blocking_time_s(command)
         for pause_s, gateway, has_fallback in self._attempts(self._patience_s, refusals, blocks_s):
             yield pause_s
+            if self.is_too_late:  # A retry would begin an order that has not run.
+                break
             result = yield Request(gateway, packed, may_wait=True, has_fallback=has_fallback or blocks_s > 0, blocks_s=blocks_s)
             refusals.note_silence(gateway, result)
             if not isinstance(result, Exception):
@@ -232,7 +244,7 @@ class SessionState:
             # Any other error is about this attempt, and the first may have run all the same.
             if code == "BADTOKEN" or (code and NEVER_RUNS_THERE.match(text_of(result))):
                 refusals.by_gateway[gateway] = result
-        if refusal := refusals.bad_token():
+        if (refusal := refusals.bad_token()) or self.is_too_late:
             doubt = InDoubtError(command, is_final=True)
             self.progress = self.progress._replace(ended=str(doubt))
             raise doubt from refusal

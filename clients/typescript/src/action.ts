@@ -17,6 +17,7 @@ import { ReplyError } from "ioredis";
 
 import { type Call, type Commands, methods, wholeOf } from "./commands.js";
 import { type Command, InDoubtError, RollbackError, TidemarkError, UnavailableError } from "./errors.js";
+import { lateness } from "./orders.js";
 import type { Session } from "./session.js";
 import { copyOf } from "./values.js";
 
@@ -30,7 +31,7 @@ export type Action = Commands & Pick<Session, "execute" | "executeBuffer" | "cha
 
 /** The calls of a session that `run` holds. */
 export interface HeldSession {
-  send(call: Call): Promise<unknown>;
+  send(call: Call, isTooLate?: () => boolean): Promise<unknown>;
   resolve(): Promise<unknown>;
   /** For an action that has ended on another course. Does nothing, and says so, if a rollback cut that short. */
   dropUnfinished(): boolean;
@@ -86,6 +87,8 @@ class ActionLog {
   /** Those that a rollback took, and whose places no command has taken yet. */
   #lost: Entry[] = [];
   #hasChangedCourse = false;
+  /** By each order's key. A replay gives it no more time. */
+  readonly #orders = new Map<string, () => boolean>();
   /** Whether one of its calls was refused beside another. A replay might admit that call, so there is none. */
   #hasOverlapped = false;
   #sending?: Promise<PromiseSettledResult<unknown>>;
@@ -156,12 +159,14 @@ class ActionLog {
   }
 
   async #send(call: Call): Promise<unknown> {
+    let isTooLate = lateness(call.command);
+    if (isTooLate) this.#orders.set(`${call.command[2]}`, (isTooLate = this.#orders.get(`${call.command[2]}`) ?? isTooLate));
     for (let isInDoubt = false; ; await sleep(PAUSE_MS)) {
       try {
-        return await (isInDoubt ? this.held.resolve() : this.held.send(call));
+        return await (isInDoubt ? this.held.resolve() : this.held.send(call, isTooLate));
       } catch (error) {
         isInDoubt = error instanceof InDoubtError && !error.isFinal;
-        if (!(isInDoubt || error instanceof UnavailableError) || this.held.isClosed()) throw error;
+        if (!(isInDoubt || (error instanceof UnavailableError && !isTooLate?.())) || this.held.isClosed()) throw error;
       }
     }
   }

@@ -22,6 +22,7 @@ import {
   UnresolvedError,
 } from "./errors.js";
 import type { Gateways } from "./gateways.js";
+import { lateness } from "./orders.js";
 import { type Failure, NEVER_RUNS, NEVER_RUNS_THERE, Refusals } from "./refusals.js";
 import { type Worker, blockingTimeMs } from "./routes.js";
 import { type Result, within } from "./server.js";
@@ -76,6 +77,8 @@ export class Session {
   #usedAtMs = performance.now();
   /** Set from when a command is accepted until its outcome is known. */
   #inDoubt?: Call;
+  /** Set if the latest command is an order. */
+  #isTooLate?: () => boolean;
   /** The world-line to acknowledge. Operations committed+1..issued are lost. */
   #rolledBackTo?: number;
   /**
@@ -183,7 +186,7 @@ export class Session {
    */
   run<T>(action: (action: Action) => Promise<T>): Promise<T> {
     const held: HeldSession = {
-      send: (call) => this.#execute(call),
+      send: (call, isTooLate) => this.#execute(call, isTooLate),
       resolve: () => this.#resolve(this.#inDoubt!),
       dropUnfinished: () => {
         const isWhole = this.#rolledBackTo === undefined;
@@ -259,7 +262,7 @@ export class Session {
     this.#rolledBackTo = undefined;
   }
 
-  async #execute(given: Call): Promise<unknown> {
+  async #execute(given: Call, isTooLate = lateness(given.command)): Promise<unknown> {
     const call = { command: copyOf(given.command), asBuffers: given.asBuffers, convert: given.convert };
     this.#checkUsable();
     if (this.#unfinished.commands.length > 0 && !this.#isActing) {
@@ -277,6 +280,7 @@ export class Session {
     }
     // Nothing can stop the call from here on, so its token must not be handed over.
     this.#inDoubt = call;
+    this.#isTooLate = isTooLate;
     this.#worker = this.gateways.routes?.workerFor(call.command);
     let result;
     try {
@@ -312,6 +316,7 @@ export class Session {
     let cause;
     const refusals = new Refusals(this.gateways.count);
     for await (const [gateway, hasFallback] of this.#attempts(this.patienceMs, refusals, blockingTimeMs(command))) {
+      if (this.#isTooLate?.()) break;
       const mayWait = cause !== undefined || isChain(command);
       const result: Result = await this.gateways.send(gateway, args, mayWait, hasFallback, blockingTimeMs(command));
       refusals.noteSilence(gateway, result);
@@ -332,6 +337,8 @@ export class Session {
     let cause;
     const refusals = new Refusals(this.gateways.count);
     for await (const [gateway, hasFallback] of this.#attempts(this.patienceMs, refusals, blockingTimeMs(call.command))) {
+      // A retry would begin an order that has not run.
+      if (this.#isTooLate?.()) break;
       const args = ["RETRY", this.#token, ...call.command];
       const result = await this.gateways.send(gateway, args, true, hasFallback, blockingTimeMs(call.command));
       refusals.noteSilence(gateway, result);
@@ -350,8 +357,8 @@ export class Session {
       const neverRunsThere = result.kind === "refused" && NEVER_RUNS_THERE.test(cause.message);
       if (neverRunsThere || result.code === "BADTOKEN") refusals.byGateway.set(gateway, result);
     }
-    if (refusals.badToken) {
-      const doubt = new InDoubtError(copyOf(call.command), { cause: refusals.badToken.error }, true);
+    if (refusals.badToken || this.#isTooLate?.()) {
+      const doubt = new InDoubtError(copyOf(call.command), { cause: refusals.badToken?.error ?? cause }, true);
       this.#ended = doubt.message;
       throw doubt;
     }

@@ -98,9 +98,9 @@ func (s service) grant(w http.ResponseWriter, r *http.Request) {
 
 func (s service) player(w http.ResponseWriter, r *http.Request) {
 	fields, err := tidemark.Map(s.db.DoIdempotent(r.Context(), "HGETALL", inventoryOf(r.PathValue("player"))))
-	counts := make(map[string]int64, len(fields))
-	for item, count := range fields {
-		if counts[item], err = strconv.ParseInt(count, 10, 64); err != nil {
+	counts := make(map[string]int64, fields.Len())
+	for _, item := range fields.Names() {
+		if counts[item], err = strconv.ParseInt(fields.Get(item), 10, 64); err != nil {
 			break
 		}
 	}

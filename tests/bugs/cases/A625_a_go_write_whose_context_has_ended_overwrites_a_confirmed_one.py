@@ -1,4 +1,3 @@
-# Expected to fail: open bug A625.
 """A write that a Go caller has given up runs seconds later, over a later write that was confirmed.
 
 Promise: P262, which the Go README passes on ("the promises of the URLs' port"). A gateway that wakes from a pause drops the writes

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B629.
 """A Go service that is paused between two attempts at a `ChainOnce` makes the next however late it wakes, so the order runs twice.
 
 Promise: `ChainOnce` "sends the chain again until it has an outcome, for at most half of keep", "and it runs once" (clients/go).

@@ -1,11 +1,10 @@
-# Expected to fail: open bug B641.
 """After a rollback, Go's `Run` refuses an action that loops over what `tidemark.Map` gave it, and leaves it half done. Gold is lost.
 
 Promise: kept commands "give their earlier replies ... The rest run anew" (clients/README.md). This is B99, which was fixed in Python
-and Rust, in the new library: its only converter for HGETALL gives a Go map, whose order differs in each loop.
+and Rust, in the new library: its only converter for HGETALL gave a Go map, whose order differs in each loop.
 
 Trigger: an action reads the members' shares, debits the guild's bank, and pays each member. One rollback keeps its first payments
-and takes the rest. The action reads no clock and draws nothing. If a fix changes what `Map` returns, change the loop to suit.
+and takes the rest. The action reads no clock and draws nothing.
 
 Control: the action sorts the members.
 """
@@ -32,13 +31,12 @@ func main() {
 		plays++
 		shares, err := tidemark.Map(action.Do(ctx, "HGETALL", "shares"))
 		if err != nil { return err }
-		if _, err := action.Do(ctx, "DEBIT", "bank", 10*len(shares)); err != nil { return err }
-		var members []string
-		for member := range shares { members = append(members, member) }
+		if _, err := action.Do(ctx, "DEBIT", "bank", 10*shares.Len()); err != nil { return err }
+		members := shares.Names()
 		if os.Args[1] == "sorted" { slices.Sort(members) }
 		for paid, member := range members {
 			if plays == 1 && (paid == 20 || paid == 25) { fmt.Println(paid); fmt.Scanln() } // This only places the fault.
-			if _, err := action.Do(ctx, "INCRBY", member, shares[member]); err != nil { return err }
+			if _, err := action.Do(ctx, "INCRBY", member, shares.Get(member)); err != nil { return err }
 		}
 		return nil
 	})

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D722.
 """A Go service whose calls have a deadline of 2 s serves nothing for as long as its first gateway's machine is cut off from the cluster.
 
 Promise: the Go client "keeps to the first gateway that works" (P330), and with two copies every shard serves without any one machine (P62).

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D723.
 """While one machine's shards are down, most of a Go service's calls to sound shards miss their deadline too.
 
 Promise: plain commands "run at the same time on different shards" (docs/clients.md), and "any number of goroutines may share a client".

@@ -100,6 +100,7 @@ impl Conversation {
             (Verb::Tidemark, slots @ [word]) if is(word, "SLOTS") => {
                 return self.cluster_command(turn, slots);
             }
+            (Verb::Tidemark, [word]) if is(word, "DOWN") => return self.list_down_slots(turn),
             (Verb::Tidemark, [word]) if is(word, "REDIRECT") => {
                 self.cluster_client.as_mut().ok_or_else(not_a_cluster)?.wants_redirections = true;
                 self.reply().ok();

@@ -84,6 +84,23 @@ impl Conversation {
         }
         Ok(Step::Taken)
     }
+
+    /// The first and last slot of each shard that is out of service. A client that shares connections
+    /// keeps the calls for those apart, or all others would wait behind them.
+    pub fn list_down_slots(&mut self, turn: &Turn) -> Start<Step> {
+        if turn.core.view().is_none() || turn.gaps.touch == Touch::Out {
+            return Err(Refusal::CannotKnow.into());
+        }
+        let shards = ShardId::all(turn.view().settings.shards);
+        let down = Vec::from_iter(shards.filter(|&shard| turn.core.server_of(shard).is_none()));
+        let mut reply = self.reply();
+        reply.array(2 * down.len());
+        for shard in down {
+            let (first, last) = slots_of(turn.view(), shard).into_inner();
+            reply.int(first).int(last);
+        }
+        Ok(Step::Taken)
+    }
 }
 
 fn write_slots(reply: &mut Writer, masters: &BTreeMap<WorkerId, Master>) {
