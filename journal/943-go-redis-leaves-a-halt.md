@@ -10,7 +10,7 @@
 | `OOM` for a lone write, a transaction, or a watched one | Not tried | All 24 went on at the next call |
 | `OOM` in a pipeline whose last 1, 2 or 200,000 commands come after the halt | Not tried | In all 24 the debit ran once, nothing behind the failure ran, and the next call worked |
 
-**It works, and is not set yet.** It is one line in the table of libraries. Three of the gateway's tests of go-redis, in `repeat.rs` and `silence.rs`, must then expect the two extra lines, and time ran out for that. CI cannot install v9.
+**It works, and [was set later](bug-D724-goredis-jedis-and-lettuce-stay-halted-on-the-session.md).** It is one line in the table of libraries. Three of the gateway's tests of go-redis, in `repeat.rs` and `silence.rs`, must then expect the two extra lines, and time ran out for that. CI cannot install v9.
 
 **Cost.** If invalid RESP ends a pipeline, v9.14 and later give that error for its answered commands too. The error says that the pipeline's start may have run.
 

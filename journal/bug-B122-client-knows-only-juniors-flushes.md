@@ -1,6 +1,6 @@
 # B122. A cluster client that knows only juniors sees no keys, and its FLUSHALL removes nothing
 
-What is left is **a limit,** as [721](721-three-wrong-answers-that-are-limits.md#b122) argues. Flushes are fixed, and so is the case of redis-py that first showed it. The independent check of the fixes to the ports found it.
+**Fixed** for flushes, redis-py and GLIDE. [What is left](1033-glide-with-an-old-list.md#what-is-left) is a limit. The independent check of the fixes to the ports found it.
 
 **How it shows.** Default redis-py lists three nodes. A fourth joins, and the first three restart in turn while the client is idle. Its pool reconnects without listing the slots.
 `GET` finds all 100 keys, but `DBSIZE` and `KEYS` find none (P115). `FLUSHALL` gave `OK`, and left them all (P42). By reading, `PUBSUB` and expiry events go the same way, and so does `SCAN` after ten minutes.
@@ -21,12 +21,7 @@ So a junior must learn what its client knows, or make it list the slots. These w
 
 **Built, for redis-py and valkey-py.** The second and third ways together: [542](542-a-list-that-may-lack-the-senior.md). The three reads now find all 100 keys.
 
-**What is left.**
-
-- GLIDE, until its next periodic check, which comes every minute. It repeats a failed call only at the master that refused it, and `CLUSTERDOWN` does not make it list the slots.
-  So a refusal would fail every sound GLIDE client for up to a minute after each rolling restart. Other libraries were not tried.
-- A redis-py client whose neighbour, with the same host, user and name, listed the slots in the 5 s before its first such call.
-- Subscriptions to expiries, and any client whose calls straddle the senior's death.
+**Built, for GLIDE.** It gets an error from a junior, unless it asks the senior at the same time, or its host has listed the slots in that senior's time: [1033](1033-glide-with-an-old-list.md).
 
 **Tests.** `crates/cli/tests/gateway/cluster.rs` flushes at a junior, and `a_master_that_predates_the_oldest_has_redis_py_list_the_slots` has the refusal. Of the two cases in `tests/bugs/cases`,
-`B122_a_client_that_knows_only_juniors_counts_no_keys.py` shows the limit with `--limit`, and on Valkey with `--valkey`.
+`B122_a_client_that_knows_only_juniors_counts_no_keys.py` has GLIDE, and shows the bug on Valkey with `--valkey`.

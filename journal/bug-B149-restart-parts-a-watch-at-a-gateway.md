@@ -1,7 +1,7 @@
 # B149. A restart parts a transaction from its watch on a gateway's ports
 
 **Fixed on the session port,** which refuses ioredis's writes on a connection that has not sent `SESSION BEGIN`. On the fast and durable ports it is **a limit,** as [721](721-three-wrong-answers-that-are-limits.md#b149) argues.
-An independent check found it on 06706720.
+A clean stop now [waits for a watch](bug-A637-a-planned-restart-makes-ioredis-overwrite-confirmed-writes.md), so that takes a break or 9 s of idleness. An independent check found it on 06706720.
 
 - **Promise:** P78 ("through rollbacks, restarts and moves") and P243. clients/stock/README.md says that the gateway makes an unseen reconnection harmless, and that reconnection is welcome on the durable port.
 - **Trigger:** default ioredis sends `WATCH` and `GET`. A rival changes the key. The node is stopped and started, and the client sends `MULTI` … `EXEC`.

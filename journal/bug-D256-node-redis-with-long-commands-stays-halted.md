@@ -1,14 +1,8 @@
 # D256. node-redis stays halted while its commands are long
 
-**Open.** [An independent check](781-ports-and-chains-checked.md) found it. It is a part of [D215](bug-D215-default-pool-stays-halted.md) that is left.
+**Fixed.** [An independent check](781-ports-and-chains-checked.md) found it.
 
-- **Promise:** P30, a halt before `SESSION BEGIN` ends by itself.
-- **Trigger:** default node-redis is halted on the session port, and goes on sending 1 KiB at once, at least every 10 s, with never two short pieces in a row. A program that saves documents does.
-- **How it shows:** each call gets `HALTED`, long after the fault.
-- **Cause:** the gateway takes each long piece for the middle of a pipeline, whose end node-redis [would send on its next connection](711-a-halt-ends-by-itself.md).
-
-**Why it is open.** Disconnecting anyway let a credit run without its debit, which is worse.
-
-**Test.** `D256_node_redis_with_long_commands_stays_halted.py` in `tests/bugs/cases`.
-
-**What to do.** Reconnect after `HALTED`, or use the durable port.
+- **How it showed:** default node-redis was halted on the session port, and went on sending 1 KiB at once. Each call got `HALTED`, long after the fault.
+- **Cause:** the gateway took each long piece for the middle of a pipeline, whose credit node-redis would send on its next connection.
+- **Fix:** node-redis [may not write](1030-node-redis-needs-a-session.md) before `SESSION BEGIN`, so its halt ends as soon as all is answered, on the same connection.
+- **Test:** `a_library_that_may_not_write_goes_on_reading_on_the_same_connection`. The case went, since its writes are now refused.

@@ -32,7 +32,7 @@ process.exit();
 class Resenders(unittest.TestCase):
     def test_their_writes_are_refused_until_session_begin(self) -> None:
         cluster = Cluster(self)
-        for library in RESENDERS:
+        for library in *RESENDERS, "node-redis":
             with self.subTest(library):
                 cluster.call("SET gold 100")
                 call = connect(self, library, cluster.port)
@@ -99,7 +99,7 @@ class Halts(unittest.TestCase):
     def test_a_client_goes_on_after_a_stall_and_repeats_no_write(self) -> None:
         # With two nodes, the debit could not commit while the second is paused.
         cluster = Cluster(self, *LONG_LEASE, nodes=3)
-        calls = self.python_clients(cluster.port) | {"node-redis": connect(self, "node-redis", cluster.port)}
+        calls = self.python_clients(cluster.port)
         for name, call in calls.items():
             self.assertEqual(call(f"INCRBY {name}:{{b}} 100", f"INCRBY {name}:{{a}} 0"), [100, 0])
         cluster.pause(cluster.pid("worker", 1))

@@ -10,7 +10,7 @@ from rig import DURABLE, HERE, LIBRARIES, Cluster, Proxy, codes, connect, docume
 # A paused worker is waited for, and costs no rollback.
 LONG_LEASE = ["--lease-ms", "60000", "--max-loss-ms", "60000", "--evict-stalled-ms", "0", "--on-crash", "rollback"]
 # With their default settings, these may write on the session port.
-WRITERS = ["redis-py", "node-redis"]
+WRITERS = ["redis-py"]
 
 
 class DefaultSettings(unittest.TestCase):
@@ -40,9 +40,9 @@ class DefaultSettings(unittest.TestCase):
 
         with ThreadPoolExecutor() as threads:
             replies = [codes(replies) for replies in threads.map(trade, WRITERS)]
-        self.assertEqual(replies, [[70, "-INDOUBT", "-INDOUBT", "-HALTED"]] * 2)
+        self.assertEqual(replies, [[70, "-INDOUBT", "-INDOUBT", "-HALTED"]] * len(WRITERS))
         cluster.resume()
-        self.assertEqual([cluster.call(f"GET {library}:{{b}}") for library in WRITERS], ["70"] * 2)
+        self.assertEqual([cluster.call(f"GET {library}:{{b}}") for library in WRITERS], ["70"] * len(WRITERS))
         self.assertIsNone(cluster.call("GET trades:{b}"))
 
     def test_a_debit_is_answered_from_memory_only_with_the_settings_which_ask_for_a_session(self):

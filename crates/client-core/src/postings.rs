@@ -93,17 +93,18 @@ impl<T> Core<T> {
         Some(self.peers.link(self.latest, lane.route?.peer, &mut self.links))
     }
 
-    /// A cluster client is listing the slots. This word of it may be lost.
-    pub fn tell_of_listing(&mut self, client: u64) {
+    /// Tells what a cluster client has done. This word of it may be lost.
+    pub fn tell_of_client(&mut self, post: Post) {
         if let Some(link) = self.link_to(CLIENTS_SHARD) {
-            self.links.send(link, &TrustedToWorker::Post(Post::Listing(client)));
+            self.links.send(link, &TrustedToWorker::Post(post));
         }
     }
 
-    /// How long ago any gateway told of that. Call it with the same `question` until it gives the age.
+    /// Asks how long ago it listed the slots, by a post that takes a number. Call it with the same
+    /// `question` until it gives the age.
     pub fn poll_listing_age(
         &mut self,
-        client: u64,
+        ask: impl FnOnce(u64) -> Post,
         question: &mut Option<u64>,
     ) -> Option<Duration> {
         let link = self.link_to(CLIENTS_SHARD)?;
@@ -118,8 +119,7 @@ impl<T> Core<T> {
                 *last_question += 1;
                 let number = *question.insert(*last_question);
                 questions.insert(number, (link, None));
-                let post = Post::AskListingAge { client, number };
-                self.links.send(link, &TrustedToWorker::Post(post));
+                self.links.send(link, &TrustedToWorker::Post(ask(number)));
             }
         }
         None

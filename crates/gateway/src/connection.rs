@@ -176,7 +176,7 @@ impl Connection {
         let may_start_more = self.start_commands(turn);
         let has_answered = self.conversation.send(turn, may_start_more, self.is_backlogged());
         if self.conversation.is_halted() {
-            self.conversation.dismiss_if_safe(now, self.input_state());
+            self.conversation.end_halt_if_safe(turn, self.input_state());
         }
         if self.conversation.is_broken() {
             self.abandon();
@@ -320,7 +320,7 @@ impl Connection {
     fn review_pace(&mut self, turn: &Turn) -> bool {
         let (client, is_paced) = (&self.conversation.client, self.is_paced(turn));
         let is_slowed = is_paced && !self.is_starved;
-        self.flow.wants_to_read_far = is_slowed && client.library().times_whole_write;
+        self.flow.wants_to_read_far = is_slowed && client.repeats_slow_writes();
         self.flow.is_slowed_writer = is_slowed
             && self.flow.is_heavy(self.input.bytes().len())
             && client.has_written_without_token();
@@ -345,8 +345,7 @@ impl Connection {
     /// only as fast as it commits.
     #[inline]
     fn must_be_read(&self) -> bool {
-        self.conversation.client.library().times_whole_write
-            && self.conversation.port() != Port::Fast
+        self.conversation.client.repeats_slow_writes() && self.conversation.port() != Port::Fast
     }
 
     #[inline]

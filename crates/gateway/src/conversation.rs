@@ -62,6 +62,7 @@ use self::calls::Calls;
 use self::clients::Listing;
 use self::cluster::admission::ClusterClient;
 pub use self::direct::{DirectCall, Round};
+use self::dismissal::Handshake;
 pub use self::dispatch::Step;
 use self::monitor::Monitor;
 use self::pubsub::Subscriber;
@@ -101,6 +102,7 @@ pub struct Conversation {
     protocol: Protocol,
     database: Database,
     identity: Identity,
+    handshake: Handshake,
     listing: Listing,
 
     /// The connection's own session, unless the native client has it.
@@ -159,6 +161,7 @@ impl Conversation {
             protocol: Protocol::Resp2,
             database: Database::SHARDED,
             identity,
+            handshake: Handshake::default(),
             listing: Listing::new(client_id, now),
             session: Some(session),
             halt: None,

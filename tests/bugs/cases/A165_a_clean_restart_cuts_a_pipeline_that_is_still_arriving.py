@@ -1,6 +1,6 @@
-"""A clean restart cuts a pipeline of default node-redis that is still arriving, and the command behind it commits.
+"""A clean restart cuts a pipeline of node-redis that is still arriving, and the command behind it commits.
 
-Promise: before SESSION BEGIN, a client that reconnects unseen makes no gap (P96, P8).
+Promise: a client that sends SESSION BEGIN once, and reconnects unseen, makes no gap (P96, P8).
 Trigger: over a link of 2 Mbit, the client sends a pipeline of debits and a credit behind it. Its node is stopped and started.
 With --control the link has no limit.
 """
@@ -14,7 +14,8 @@ from rig.restarts import Restart
 DEBITS = 70_000
 APP = """
 const [, port, count] = process.argv;
-require("redis").createClient({ socket: { host: "127.0.0.1", port } }).on("error", () => {}).connect().then((client) => {
+require("redis").createClient({ socket: { host: "127.0.0.1", port }, commandOptions: { timeout: undefined } }).on("error", () => {}).connect().then((client) => {
+  client.sendCommand(["SESSION", "BEGIN"]);
   const debits = Array.from({ length: count }, () => client.decr("payer"));
   Promise.allSettled([...debits, client.set("credit", count)]).then(() => process.exit());
 });

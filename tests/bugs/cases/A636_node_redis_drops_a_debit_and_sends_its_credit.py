@@ -1,4 +1,3 @@
-# Expected to fail: open bug A636.
 """With the manual's settings for the session port, node-redis 6 drops a debit that has waited 5 s for the socket, and then sends the credit behind it.
 
 Promise: 2, a session's surviving operations are 1..k of those that it issued. clients/stock/README.md gives settings that make node-redis such a

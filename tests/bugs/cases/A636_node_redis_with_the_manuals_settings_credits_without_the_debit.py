@@ -1,4 +1,3 @@
-# Expected to fail: open bug A636.
 """With the manual's settings for the session port, a busy node-redis commits credits whose debits it never sent. There is no fault.
 
 Promise: P8, P72. In one session, a credit does not outlive its debit, and the stock page's settings make node-redis one such session.

@@ -1,14 +1,15 @@
 """GLIDE's cluster client counts no keys while it knows only junior masters.
 
-Promise: a move hides no key (P41) from a client that has listed the masters since the last one joined, nor at the durable port.
+Promise: a move hides no key (P41). A client with an old list gets the whole count or an error, and one with a new list gets the count.
 
 Trigger: GLIDE lists the slots of three nodes. A fourth joins, and a second client on that host lists them too. The first three are
 then restarted in turn. Periodic checks come every minute by default, and here every ten. The control leaves out the restarts.
 
---limit judges the first client's count too, which is a limit. --valkey shows that limit on Valkey.
+--valkey shows the bug on Valkey.
 """
 
 import asyncio
+import contextlib
 import sys
 from typing import Any
 
@@ -101,7 +102,7 @@ async def main() -> None:
         cluster.restart(node)
     cluster.settle()
     counts = {"the whole cluster": cluster.count(), "the second client": await second.dbsize()}
-    if {"--limit", "--valkey"} & set(sys.argv):
+    with contextlib.suppress(glide.RequestError):
         counts["the first client"] = await first.dbsize()
     finish(set(counts.values()) != {len(KEYS)}, f"there are {len(KEYS)} keys, and the counts are {counts}")
 

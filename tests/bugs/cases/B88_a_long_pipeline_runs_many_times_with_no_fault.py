@@ -3,37 +3,27 @@
 Trigger: no fault. Default `redis.asyncio` sends one pipeline to the session port: an INCR, and then 190 MB of SETs of 1 kB. The gateway
 reads only 64 MiB ahead, and the rest as it commits. The client's write times out after 5 s, and it sends everything again. The control
 is the same on Valkey.
-
---limit shows the limit that B140 became, on the fast port or with --control on Valkey. It sends 20,000 slow scripts of 16 kB.
 """
 
 import asyncio
-import sys
 import time
 
 import redis.asyncio
 from rig.case import CONTROL, finish_timed, need, until
-from rig.client import FAST, Err, ask
+from rig.client import Err, ask
 from rig.cluster import Cluster, start
 from rig.servers import start_valkey
 
-IS_LIMIT = "--limit" in sys.argv
-MB = 320 if IS_LIMIT else 190
+MB = 190
 port = start_valkey() if CONTROL else start(Cluster("a", "--workers", 2, "--lease-ms", 3000)).port
-if IS_LIMIT and not CONTROL:
-    port = FAST
 
 
 async def load():
     client = redis.asyncio.Redis(port=port, host="127.0.0.1")
     pipeline = client.pipeline(transaction=False)
     pipeline.incr("runs")
-    if IS_LIMIT:
-        for _ in range(20_000):
-            pipeline.eval("for turn = 1, 300000 do end", 1, "runs", b"x" * 16_000)
-    else:
-        for n in range(MB * 1000):
-            pipeline.set(f"k{n % 20000}", b"x" * 1000)
+    for n in range(MB * 1000):
+        pipeline.set(f"k{n % 20000}", b"x" * 1000)
     try:
         return f"{len(await asyncio.wait_for(pipeline.execute(), 50))} replies and no error"
     except Exception as error:  # noqa: BLE001 (whatever it raises is the outcome)

@@ -6,8 +6,9 @@
 /// What a library does with its default settings.
 #[derive(Clone, Copy)]
 pub struct Library {
-    /// After a break it sends again only what was unanswered, so a credit may come without its debit.
-    pub resends_unanswered: bool,
+    /// It may fail one call and send the next, so a credit may come without its debit. Some send again only
+    /// what a break left unanswered. node-redis sends what it still held, and drops calls that waited too long.
+    pub leaves_gaps: bool,
     /// Whatever becomes of a pipeline, it does not send the answered commands again.
     pub keeps_replies: bool,
     /// It waits for a reply without limit, so it may be [untimed](crate::client::TimeoutPolicy).
@@ -16,61 +17,69 @@ pub struct Library {
     pub times_whole_write: bool,
     /// It repeats commands in ways that the others do not. `conversation/deadlines.rs` has the rules.
     pub is_go_redis: bool,
-    /// How it is made to leave a halted connection. Set this only with a test of the real library.
-    pub dismissal: Option<Dismissal>,
+    /// On invalid RESP it fails what it has sent, repeats nothing, and takes a new connection. That ends
+    /// a halt. Set this only once the real library has been tried, or its source read.
+    pub leaves_on_invalid_reply: bool,
     /// Its cluster client keeps to one connection from `WATCH` to `EXEC`, and lists the slots if it
     /// cannot reach a worker.
     pub is_steady: bool,
     /// It picks a worker at random for a slot whose listed owner it has lost, and counts on `MOVED`.
     pub picks_at_random: bool,
+    /// It picks so for each command of a batch, and has a timer that lists the slots.
+    pub scatters_batches: bool,
     /// It reconnects without listing the slots, and has no timer for that.
     pub keeps_old_lists: bool,
+    /// It puts a question to all its masters at once, and has a timer that lists the slots.
+    pub asks_masters_at_once: bool,
     /// It ignores a `sunsubscribe` that it did not ask for, and leaves a former owner by itself.
     pub unsubscribes_itself: bool,
 }
 
-/// The ways to end a halt. `conversation/dismissal.rs` says when.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Dismissal {
-    /// For a library that would repeat its writes if the connection closed.
-    InvalidReply,
-    /// For one that repeats nothing, or has been refused every write. A spare error would end a
-    /// program whose ioredis has no listener for errors.
-    Disconnect,
-}
-
 /// One that gives a name which is not in the table.
 const OTHER: Library = Library {
-    resends_unanswered: false,
+    leaves_gaps: false,
     keeps_replies: false,
     waits_without_limit: false,
     times_whole_write: false,
     is_go_redis: false,
-    dismissal: None,
+    leaves_on_invalid_reply: false,
     is_steady: false,
     picks_at_random: false,
+    scatters_batches: false,
     keeps_old_lists: false,
+    asks_masters_at_once: false,
     unsubscribes_itself: false,
 };
 
 const REDIS_PY: Library = Library {
     times_whole_write: true,
-    dismissal: Some(Dismissal::InvalidReply),
+    leaves_on_invalid_reply: true,
     is_steady: true,
     keeps_old_lists: true,
     unsubscribes_itself: true,
     ..OTHER
 };
 
-const NODE_REDIS: Library = Library {
-    keeps_replies: true,
-    waits_without_limit: true,
-    dismissal: Some(Dismissal::Disconnect),
+const GO_REDIS: Library = Library {
+    times_whole_write: true,
+    is_go_redis: true,
+    leaves_on_invalid_reply: true,
+    is_steady: true,
     ..OTHER
 };
 
-pub(super) const IOREDIS: Library =
-    Library { resends_unanswered: true, picks_at_random: true, ..NODE_REDIS };
+const NODE_REDIS: Library =
+    Library { leaves_gaps: true, keeps_replies: true, waits_without_limit: true, ..OTHER };
+
+const IOREDIS: Library = Library { picks_at_random: true, ..NODE_REDIS };
+
+const GLIDE: Library = Library {
+    picks_at_random: true,
+    scatters_batches: true,
+    asks_masters_at_once: true,
+    unsubscribes_itself: true,
+    ..OTHER
+};
 
 const TABLE: [(&[u8], Library); 9] = [
     (b"redis-py", REDIS_PY),
@@ -78,10 +87,10 @@ const TABLE: [(&[u8], Library); 9] = [
     (b"ioredis", IOREDIS),
     (b"iovalkey", IOREDIS),
     (b"node-redis", NODE_REDIS),
-    (b"Lettuce", Library { resends_unanswered: true, keeps_replies: true, ..OTHER }),
-    (b"go-redis", Library { times_whole_write: true, is_go_redis: true, is_steady: true, ..OTHER }),
-    (b"jedis", Library { is_steady: true, ..OTHER }),
-    (b"Glide", Library { picks_at_random: true, unsubscribes_itself: true, ..OTHER }),
+    (b"Lettuce", Library { leaves_gaps: true, keeps_replies: true, ..OTHER }),
+    (b"go-redis", GO_REDIS),
+    (b"jedis", Library { leaves_on_invalid_reply: true, is_steady: true, ..OTHER }),
+    (b"Glide", GLIDE),
 ];
 
 impl Default for Library {

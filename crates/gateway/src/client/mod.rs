@@ -14,8 +14,7 @@ mod timeout_policy;
 use tidemark_client_core::NO_DEADLINE_YET;
 use tidemark_dpr::Time;
 
-pub use self::libraries::Dismissal;
-use self::libraries::{IOREDIS, Library};
+use self::libraries::Library;
 pub use self::pause::Input;
 use self::silence::Silence;
 use self::stopping::Pieces;
@@ -26,6 +25,9 @@ pub use self::timeout_policy::TimeoutPolicy;
 use self::timeout_policy::needs_untimed;
 use crate::command::{Verb, Words};
 use crate::thread::Turn;
+
+/// A loader whose connection's name begins so is only slowed, whatever its library does by default.
+const NO_RESEND: &str = "no-resend";
 
 /// What a connection knows of its client.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +44,8 @@ pub struct Client {
     /// It has named a library, or has sent more than the commands that set up a connection.
     has_opened: bool,
     has_begun_session: bool,
+    /// Its `CLIENT SETNAME` says that it never gives up a write to send it again.
+    is_named_no_resend: bool,
     has_spoken: bool,
     has_written_without_token: bool,
     has_written_with_token: bool,
@@ -56,11 +60,11 @@ impl Client {
         self.library
     }
 
-    /// No later name makes a library safe that has shown that it resends.
+    /// No later name makes a library safe that has shown that it leaves gaps.
     pub fn note_library(&mut self, name: &[u8]) {
-        let resends_unanswered = self.library.resends_unanswered;
+        let leaves_gaps = self.library.leaves_gaps;
         (self.library, self.has_opened) = (Library::named(name), true);
-        self.library.resends_unanswered |= resends_unanswered;
+        self.library.leaves_gaps |= leaves_gaps;
     }
 
     #[inline]
@@ -71,11 +75,18 @@ impl Client {
     /// iovalkey, and ioredis before 5.8, give no name. They are known by a bare `INFO` that follows
     /// nothing but the commands which set up a connection.
     pub fn note_command(&mut self, Words { verb, args }: Words) {
-        if !self.has_opened && verb == Verb::Info && args.len() == 1 {
-            self.library.resends_unanswered = IOREDIS.resends_unanswered;
-            self.library.dismissal = IOREDIS.dismissal;
-        }
+        self.library.leaves_gaps |= !self.has_opened && verb == Verb::Info && args.len() == 1;
         self.has_opened |= !matches!(verb, Verb::Auth | Verb::Hello | Verb::Select | Verb::Client);
+    }
+
+    pub fn note_name(&mut self, name: Option<&str>) {
+        self.is_named_no_resend = name.is_some_and(|it| it.starts_with(NO_RESEND));
+    }
+
+    /// Whether it would send a whole pipeline again that it could not write in time.
+    #[inline]
+    pub fn repeats_slow_writes(&self) -> bool {
+        self.library.times_whole_write && !self.is_named_no_resend
     }
 
     /// It denies that it [`may_resend`](Self::may_resend).

@@ -75,6 +75,11 @@ impl Client {
         it.has_written |= it.had_written && it.piece_bytes >= MIN_PIECE_BYTES;
     }
 
+    /// How much has come since all was last answered.
+    pub fn pipeline_bytes(&self) -> usize {
+        self.silence.piece_bytes
+    }
+
     pub fn note_hang_up(&mut self) {
         self.silence.has_hung_up = true;
     }

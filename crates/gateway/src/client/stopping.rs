@@ -2,7 +2,8 @@
 //!
 //! A client whose connection closes sends again what was unanswered, and many send the whole pipeline.
 //! So a connection is closed only once it has every reply to what was started. If it has written
-//! without a token, the pipeline that it is sending runs to its end first. So does any transaction.
+//! without a token, the pipeline that it is sending runs to its end first. So does any transaction,
+//! from its `WATCH` on, since a library may go on without that on its next connection.
 //!
 //! The last bytes of its replies are held back until a [`Pause`] shows that end.
 //! But a library may also pause between two long [`Pieces`] of one pipeline. So behind such a piece
@@ -11,7 +12,7 @@
 //! A client that goes on sending without them has no pipelines, and repeats only unanswered commands.
 //!
 //! Some libraries are known to repeat no more than that, and may never pause. They are let go before
-//! anything is refused, or they would send again the command behind a refused one, in a new session.
+//! anything is refused, or they would send again the command behind a refused one.
 //! If they have a backlog, it is refused all the same, since they drop the rest of a pipeline that is cut.
 //! Such a client, or an unknown one, that never pauses is let go when the gateway can wait no longer.
 //!
@@ -144,6 +145,13 @@ impl Stopping {
 
     pub fn has_paused(&self) -> bool {
         self.has_paused
+    }
+
+    /// Returns whether there is still time to wait for the end of a watch.
+    pub fn awaits_watch(&mut self, now: Time) -> bool {
+        let closes_at = self.began_at + OPEN_TIMEOUT;
+        (self.has_paused, self.alarm) = (false, Some(closes_at));
+        now < closes_at
     }
 
     /// Returns whether the connection should take no more commands.

@@ -30,6 +30,8 @@ impl Halt {
     pub fn after(refusal: &Refusal, ports: Ports) -> Halt {
         let first_error = match refusal {
             Refusal::NotRun | Refusal::NoRoom | Refusal::Stopping | Refusal::TooLate => "TRYAGAIN",
+            Refusal::Excess => "TRYAGAIN",
+            Refusal::ExcessButMayHaveRun => "INDOUBT",
             Refusal::InDoubt | Refusal::MayHaveRun | Refusal::HaltedButMayHaveRun(_) => "INDOUBT",
             Refusal::OutOfMemory => "OOM",
             _ => "ERR",
@@ -37,6 +39,9 @@ impl Halt {
         Halt { first_error, ports }
     }
 }
+
+const EXCESS: &str = "this pipeline cannot run before your library would send it all again; send shorter \
+    ones, or turn off its timeout or retries and give the client a name that begins with no-resend";
 
 /// Why a command has no result. It is displayed as the error that the client gets.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,8 +61,9 @@ pub enum Refusal {
     )]
     NoSession(Ports),
     #[error(
-        "NOSESSION this attempt was not executed, because your library could send a credit again \
-         without its debit; send SESSION BEGIN once, use tokens or CHAIN ONCE, or use the durable port {}",
+        "NOSESSION this attempt was not executed, because your library could send a credit \
+         without its debit; send SESSION BEGIN once (with node-redis, only if commandOptions is \
+         {{ timeout: undefined }}), use tokens or CHAIN ONCE, or use the durable port {}",
         .0.durable
     )]
     NotBegun(Ports),
@@ -80,6 +86,12 @@ pub enum Refusal {
     LostPin,
     #[error("TRYAGAIN the gateway had no room for the command or its reply; it was not executed")]
     NoRoom,
+    #[error("TRYAGAIN not executed, because {EXCESS}")]
+    Excess,
+    #[error(
+        "INDOUBT your client may have sent this write before, but this attempt was refused: {EXCESS}"
+    )]
+    ExcessButMayHaveRun,
     #[error("TRYAGAIN the gateway is stopping; the command was not executed")]
     Stopping,
     #[error(
@@ -174,6 +186,7 @@ impl Refusal {
             Refusal::NotRun | Refusal::NoRoom | Refusal::Stopping | Refusal::TooLate => {
                 Refusal::MayHaveRun
             }
+            Refusal::Excess => Refusal::ExcessButMayHaveRun,
             Refusal::Halted(halt @ Halt { first_error: "TRYAGAIN" | "INDOUBT", .. }) => {
                 Refusal::HaltedButMayHaveRun(halt)
             }

@@ -74,6 +74,10 @@ impl RefusedSetups {
         self.0.is_empty()
     }
 
+    pub fn has(&self, setup: Setup) -> bool {
+        self.0.contains(&setup)
+    }
+
     pub fn has_any_but_watch(&self) -> bool {
         self.0.iter().any(|&setup| setup != Setup::Watch)
     }

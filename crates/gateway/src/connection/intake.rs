@@ -69,7 +69,7 @@ pub struct StallCauses {
     pub has_timed_out: bool,
     /// Its client may send them all again if it cannot soon finish writing them.
     pub may_resend: bool,
-    /// It is known to, and its commands run only as fast as they commit.
+    /// It is known to.
     pub must_be_read: bool,
 }
 

@@ -12,6 +12,8 @@ use crate::thread::{LARGE_INPUT_BYTES, Turn, with_grace};
 /// A command is shed before it is whole only once it holds this much, by when its kind is known. A
 /// shorter one could yet be `MULTI`, `EXEC` or a token's, and fits the connection's allowance.
 const MIN_PARTIAL_SHED_BYTES: usize = LARGE_INPUT_BYTES / 2;
+/// A write of less than this does not wait for the gateway to read it.
+const SOCKET_BYTES: usize = 1 << 20;
 
 impl Connection {
     pub(super) fn review_intake(&mut self, turn: &Turn) {
@@ -21,14 +23,14 @@ impl Connection {
             is_overdue: self.deadlines.next().is_some_and(|due| due <= turn.now.time),
             has_timed_out: self.conversation.has_timed_out(turn),
             may_resend: self.conversation.client.may_resend(),
-            must_be_read: self.must_be_read(),
+            must_be_read: self.may_repeat_pipeline(turn),
         };
         let Some(kept_bytes) = self.intake.review(turn, self.input.bytes().len(), why) else {
             return;
         };
         let may_wait = kept_bytes >= MAX_READ_AHEAD_BYTES
             && !why.is_backlogged
-            && !self.conversation.client.library().times_whole_write;
+            && !self.conversation.client.repeats_slow_writes();
         while self.input.bytes().len() > kept_bytes {
             if let Some(due) = self.deadlines.next().filter(|&due| may_wait && turn.now.time < due)
             {
@@ -38,6 +40,14 @@ impl Connection {
                 return;
             }
         }
+    }
+
+    /// Whether its client would send its pipeline again if it were slowed for long. In a flood the fast
+    /// port slows everyone, and most are only waiting for the replies to what their sockets hold.
+    fn may_repeat_pipeline(&self, turn: &Turn) -> bool {
+        let client = &self.conversation.client;
+        let is_one_of_many = self.is_paced(turn) && client.pipeline_bytes() < SOCKET_BYTES;
+        self.must_be_read() || (client.repeats_slow_writes() && !is_one_of_many)
     }
 
     /// Whether the next command is large, and may still wait for room. If its time is up, it is shed.

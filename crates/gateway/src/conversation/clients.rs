@@ -144,6 +144,7 @@ impl Conversation {
     #[cold]
     pub fn update_listing(&mut self, turn: &mut Turn) {
         self.listing.is_current = true;
+        self.client.note_name(self.listing.name.as_deref());
         let description = self.description();
         let line = self.listing.state.line(description.clone());
         let before = turn.shared.clients.get().insert(self.listing.id, line);

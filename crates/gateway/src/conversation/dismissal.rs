@@ -1,14 +1,18 @@
-//! Ending a halt before `SESSION BEGIN`, by making the client's library take a new connection.
+//! Ending a halt before `SESSION BEGIN`.
 //!
-//! The gateway cannot tell a new command from the late end of the pipeline that failed, so it may
-//! run neither. If it closed the connection, redis-py would send that whole pipeline again. But a
+//! A connection that may not write has no credit to hold back, so it just gets a new session.
+//!
+//! On any other, the gateway cannot tell a new command from the late end of the pipeline that failed, so it
+//! may run neither. If it closed the connection, redis-py would send that whole pipeline again. But a
 //! library that reads invalid RESP fails what it has sent, repeats nothing, and hangs up by itself.
 
-use tidemark_dpr::{Session, Time};
+use tidemark_command::Database;
+use tidemark_dpr::Session;
 
 use super::{Conversation, Life};
-use crate::client::{Dismissal, Input};
-use crate::command::Port;
+use crate::client::Input;
+use crate::command::{Port, Verb};
+use crate::thread::Turn;
 
 /// A pool that finds the spare error drops the connection unseen. Any other reader comes to the
 /// second line, which begins with no type of RESP's. That one may be raised for a whole pipeline.
@@ -16,7 +20,37 @@ const INVALID_REPLY: &[u8] =
     b"-HALTED not executed, because an earlier command failed; reconnect\r\n\
       HALTED by an earlier failure; if this was a pipeline, its start may have run\r\n";
 
+/// What a library sets up on each of its connections. It forgets what its program then changes by hand.
+#[derive(Default)]
+pub struct Handshake {
+    has_selected: bool,
+    /// Its database and user, once it is over.
+    outcome: Option<(Database, Box<str>)>,
+}
+
+impl Handshake {
+    #[inline]
+    pub fn is_over(&self) -> bool {
+        self.outcome.is_some()
+    }
+}
+
 impl Conversation {
+    /// Call it before each command, until the handshake is over.
+    #[cold]
+    pub(super) fn follow_handshake(&mut self, verb: Verb) {
+        let belongs = match verb {
+            Verb::Hello | Verb::Client | Verb::Ping => true,
+            // A library logs in before it gives its name.
+            Verb::Auth => !self.client.has_opened() || self.identity.is_stranger(),
+            Verb::Select => !std::mem::replace(&mut self.handshake.has_selected, true),
+            _ => false,
+        };
+        if !belongs {
+            self.handshake.outcome = Some((self.database, self.user_name().into()));
+        }
+    }
+
     #[inline]
     pub fn is_halted(&self) -> bool {
         self.port == Port::Session && self.halt.is_some()
@@ -24,39 +58,34 @@ impl Conversation {
 
     /// Call it after each turn of a halted connection.
     #[cold]
-    pub fn dismiss_if_safe(&mut self, now: Time, input: Input) {
-        match self.client.library().dismissal.filter(|&way| self.may_dismiss(way, now, input)) {
-            None => {}
-            Some(Dismissal::Disconnect) => self.end_if(true),
-            Some(Dismissal::InvalidReply) => {
-                self.queue.out_of_turn().extend_from_slice(INVALID_REPLY);
-                self.life = Life::Dismissed;
-            }
-        }
-    }
-
-    fn may_dismiss(&self, way: Dismissal, now: Time, input: Input) -> bool {
+    pub fn end_halt_if_safe(&mut self, turn: &mut Turn, input: Input) {
         let is_ending = !self.takes_input() || self.stopping.is_some();
         let is_all_answered =
             input == Input::AllStarted && self.is_idle() && self.blocked.is_none();
-        // On another connection, the next commands would run without these.
-        let is_guarded = match way {
-            // These libraries raise the error of a `WATCH`, and then never send `UNWATCH`. After the
-            // error of an `EXEC` they do send it, and would raise its error in place of that one.
-            Dismissal::InvalidReply => {
-                let committed = self.session.as_ref().map_or(0, Session::committed);
-                self.watched.as_ref().is_some_and(|it| it.is_confirmed(committed))
-                    || self.is_at_watched_exec
-                    || self.refused_setups.has_any_but_watch()
-            }
-            Dismissal::Disconnect => self.watched.is_some() || !self.refused_setups.is_empty(),
-        };
-        // A library that resends has written only if it gave its name late. node-redis holds back
-        // the end of a long pipeline, and would send that on its next connection.
-        let may_send_rest = match self.client.library().resends_unanswered {
-            true => self.client.has_written_without_token(),
-            false => way == Dismissal::Disconnect && self.client.may_go_on(now),
-        };
-        self.client.may_resend() && is_all_answered && !(is_ending || is_guarded || may_send_rest)
+        if is_ending || !is_all_answered || !self.client.may_resend() {
+            return;
+        }
+        // It has written only if it gave its name late.
+        if self.lacks_session() && !self.client.has_written_without_token() {
+            (self.session, self.halt) = (Some(turn.core.new_session()), None);
+        } else if self.client.library().leaves_on_invalid_reply && !self.needs_this_connection() {
+            self.queue.out_of_turn().extend_from_slice(INVALID_REPLY);
+            self.life = Life::Dismissed;
+        }
+    }
+
+    /// Whether its next commands would mean something else on a new one.
+    fn needs_this_connection(&self) -> bool {
+        let committed = self.session.as_ref().map_or(0, Session::committed);
+        let is_changed_by_hand =
+            (self.handshake.outcome.as_ref()).is_some_and(|(database, user)| {
+                (*database, &**user) != (self.database, self.user_name())
+            });
+        // These libraries raise the error of a `WATCH`, and then never send `UNWATCH`. After the
+        // error of an `EXEC` they do send it, and would raise its error in place of that one.
+        self.watched.as_ref().is_some_and(|it| it.is_confirmed(committed))
+            || self.is_at_watched_exec
+            || self.refused_setups.has_any_but_watch()
+            || is_changed_by_hand
     }
 }

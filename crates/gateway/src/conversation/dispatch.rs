@@ -48,6 +48,9 @@ impl Conversation {
         }
         let Some((_, rest)) = args.split_first() else { return Ok(Step::Taken) };
         self.is_at_watched_exec = false;
+        if !self.handshake.is_over() {
+            self.follow_handshake(verb);
+        }
         if !self.is_ordinary()
             && let Some(step) = self.check_state(words)?
         {
@@ -182,7 +185,13 @@ impl Conversation {
         }
         // `EXECABORT` would say that it never ran, and with a token an earlier attempt may have.
         self.transaction.iter_mut().for_each(|transaction| transaction.shed());
-        let cause = if self.stopping.is_some() { Refusal::Stopping } else { Refusal::NoRoom };
+        let cause = if self.stopping.is_some() {
+            Refusal::Stopping
+        } else if self.client.repeats_slow_writes() && !self.has_timed_out(turn) {
+            Refusal::Excess
+        } else {
+            Refusal::NoRoom
+        };
         let refusal = if matches!(shed, Shed::Token | Shed::TokenExec) {
             Refusal::InDoubt
         } else if is_data && self.port == Port::Session {

@@ -4,7 +4,7 @@ use tidemark_dpr::Time;
 
 use super::Conversation;
 use crate::client::{ANSWER_TIMEOUT, HELD_BYTES, Input, Repeats, Stopping, TimeoutPolicy};
-use crate::command::Port;
+use crate::command::Setup;
 
 impl Conversation {
     pub fn stop(&mut self, now: Time) {
@@ -17,7 +17,10 @@ impl Conversation {
         if let Some(client) = &mut self.cluster_client {
             client.watches.outlast_connection = true;
         }
-        if self.client.has_written_without_token() || self.transaction.is_some() {
+        if self.client.has_written_without_token()
+            || self.transaction.is_some()
+            || self.rests_on_watch()
+        {
             self.stopping = Some(Box::new(Stopping::new(now, was_untimed)));
             if !was_untimed {
                 self.stop_cutoff = Some(now + ANSWER_TIMEOUT);
@@ -41,31 +44,37 @@ impl Conversation {
             return false;
         }
         let is_let_go = stopping.was_untimed && self.repeats() == Repeats::Unanswered;
-        // Nothing starts while the session has a request in flight, which may yet halt it.
-        self.end_if(is_let_go && !self.is_session_busy());
+        self.end_if(is_let_go);
         !is_let_go
     }
 
     #[cold]
     pub fn end_stopping_turn(&mut self, now: Time, input: Input) {
-        // A reply that is still owed may halt the session, and a new session would know nothing of that.
-        let may_halt = self.port == Port::Session && !self.is_idle();
-        let repeats = match self.repeats() {
-            Repeats::Unanswered if may_halt => Repeats::Unknown,
-            repeats => repeats,
-        };
+        let repeats = self.repeats();
         let (is_over, may_go_on) =
             (self.is_over(), self.client.may_resend() && self.client.may_go_on(now));
-        let ended =
-            self.stopping.take_if(|it| is_over || it.end_turn(now, input, may_go_on, repeats));
+        let is_watching = self.rests_on_watch();
+        let ended = self.stopping.take_if(|it| match () {
+            () if is_over => true,
+            () if is_watching && it.awaits_watch(now) => false,
+            () => it.end_turn(now, input, may_go_on, repeats),
+        });
         self.end_if(ended.is_some());
+    }
+
+    /// Whether its next transaction would run unguarded on another connection. A watch that has a
+    /// [record](super::cluster::recorded_watches) guards it there too.
+    fn rests_on_watch(&self) -> bool {
+        let is_recorded = self.cluster_client.as_ref().is_some_and(|it| it.watches.has_records());
+        (self.open_watch().is_some() && !is_recorded) || self.refused_setups.has(Setup::Watch)
     }
 
     /// How much of the end of the output waits for the client to pause.
     #[inline]
     pub fn held_back_bytes(&self) -> usize {
         let is_stopping = self.stopping.as_ref().is_some_and(|it| it.holds_replies());
-        if is_stopping && self.transaction.is_none() && self.is_idle() { HELD_BYTES } else { 0 }
+        let is_between_transactions = || self.transaction.is_none() && !self.rests_on_watch();
+        if is_stopping && is_between_transactions() && self.is_idle() { HELD_BYTES } else { 0 }
     }
 
     /// In a stop: whether commands are running, or more are expected at any moment.
@@ -75,10 +84,8 @@ impl Conversation {
 
     fn repeats(&self) -> Repeats {
         // On another connection, the next commands would run without these.
-        let is_guarded = self.transaction.is_some()
-            || self.watched.is_some()
-            || self.halt.is_some()
-            || !self.refused_setups.is_empty();
+        let is_guarded =
+            self.transaction.is_some() || self.watched.is_some() || !self.refused_setups.is_empty();
         let was_untimed = self.stopping.as_ref().is_some_and(|it| it.was_untimed);
         if (self.client.library().keeps_replies || was_untimed) && !is_guarded {
             Repeats::Unanswered
@@ -89,6 +96,14 @@ impl Conversation {
         }
     }
 
+    /// Its library would [scatter](super::cluster::random_picks) a batch once this connection had ended.
+    /// It ends that itself when it has listed the slots.
+    pub fn outlasts_drain(&self) -> bool {
+        self.client.library().scatters_batches
+            && self.watched.is_none()
+            && self.transaction.is_none()
+    }
+
     /// A drained worker stops a connection only between transactions. A client would otherwise send
     /// its `EXEC` on another, which watches nothing.
     #[cold]
@@ -96,6 +111,7 @@ impl Conversation {
         if self.watched.is_some() || self.transaction.is_some() {
             (self.stopping, self.stop_cutoff) = (None, None);
         } else if self.client.has_spoken()
+            && !self.outlasts_drain()
             && !(self.is_stopping() || self.is_over() || self.queue.is_probing_oldest())
         {
             self.stop(now);

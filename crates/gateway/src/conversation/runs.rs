@@ -110,13 +110,11 @@ impl Conversation {
         }
     }
 
-    /// Whether a write here could be the rest of what another connection's session had begun. Its
-    /// library sends only the unanswered commands again, and nothing tells those from new ones.
+    /// Whether a write here could be the rest of what another connection's session had begun, or follow
+    /// one that its library dropped. Nothing tells those from new ones.
     #[inline]
-    fn lacks_session(&self) -> bool {
-        self.client.library().resends_unanswered
-            && self.client.may_resend()
-            && self.port == Port::Session
+    pub(super) fn lacks_session(&self) -> bool {
+        self.client.library().leaves_gaps && self.client.may_resend() && self.port == Port::Session
     }
 
     /// The refusal halts nothing, since no write behind it runs either.

@@ -109,6 +109,13 @@ impl Gateway {
         client.has_written_without_token() && client.library().keeps_replies
     }
 
+    /// Whether a drain must still wait for it.
+    pub fn holds_up_drain(&self, id: ConnectionId) -> bool {
+        let is_kept =
+            self.service == Service::Drained && self.connection(id).conversation.outlasts_drain();
+        self.has_spoken(id) && !is_kept
+    }
+
     /// Whether the peer has sent anything.
     pub fn has_spoken(&self, id: ConnectionId) -> bool {
         self.connection(id).conversation.client.has_spoken()

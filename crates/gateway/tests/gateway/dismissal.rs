@@ -37,25 +37,46 @@ fn a_library_that_repeats_pipelines_is_made_to_hang_up_and_nothing_more_runs() {
 }
 
 #[test]
-fn only_tested_libraries_are_disconnected() {
-    for (library, is_closed) in
-        [("node-redis", true), ("ioredis", true), ("Lettuce", false), ("jedis", false)]
-    {
+fn only_known_libraries_are_sent_invalid_replies() {
+    for (library, is_sent) in [("go-redis(,go1.24)", true), ("jedis", true), ("mine", false)] {
         let (mut rig, id) = connect(library);
-        assert_eq!(halt(&mut rig, id, "GET {a}; GET {b}").split(' ').nth(1), Some("-HALTED"));
-        assert_eq!(rig.gateway.is_finished(id), is_closed, "{library}");
+        assert_eq!(halt(&mut rig, id, "INCR {a}").ends_with(INVALID), is_sent, "{library}");
     }
 }
 
 #[test]
-fn node_redis_is_not_disconnected_while_it_may_hold_the_rest_of_a_pipeline() {
-    let (mut rig, id) = connect("node-redis");
-    assert_eq!(halt(&mut rig, id, &format!("SET {{a}} {}", "x".repeat(2000))), "-INDOUBT");
-    for _ in 0..2 {
-        assert!(!rig.gateway.is_finished(id));
-        assert_eq!(rig.say_codes(id, "INCR {b}"), "-INDOUBT");
+fn a_library_that_may_not_write_goes_on_reading_on_the_same_connection() {
+    let long = format!("GET {{a}}{}", "x".repeat(2000));
+    for library in ["node-redis", "ioredis", "Lettuce"] {
+        for opening in ["PING", "WATCH {a}", "SELECT 3"] {
+            let (mut rig, id) = connect(library);
+            rig.say(id, opening);
+            assert!(halt(&mut rig, id, &format!("{long}; GET {{b}}")).ends_with(" -HALTED"));
+            assert_eq!(rig.say_codes(id, "INCR {b}"), "-NOSESSION");
+            assert_eq!(rig.say_codes(id, &long), "", "{library} after {opening}");
+            assert!(!rig.gateway.is_finished(id));
+        }
     }
-    assert!(rig.gateway.is_finished(id));
+}
+
+#[test]
+fn a_connection_whose_database_or_user_was_changed_by_hand_is_kept() {
+    for (setup, undo) in [
+        ("EXISTS; SELECT 3", "SELECT 0"),
+        ("SELECT 3; SELECT 0", "SELECT 3"),
+        ("AUTH ann sesame", ""),
+    ] {
+        let (mut rig, id) = connect("redis-py");
+        rig.set_user("ann", "~* +@all");
+        rig.say(id, setup);
+        assert_eq!(halt(&mut rig, id, "INCR {a}"), "-INDOUBT", "{setup}");
+        assert_eq!(rig.say_codes(id, "GET {a}"), "-HALTED");
+        if !undo.is_empty() {
+            assert_eq!(rig.say_codes(id, undo), format!("+OK {INVALID}"));
+        }
+    }
+    let (mut rig, id) = connect("redis-py");
+    assert_eq!(halt(&mut rig, id, "SELECT 3; INCR {a}"), format!("+OK -INDOUBT {INVALID}"));
 }
 
 #[test]
@@ -97,12 +118,9 @@ fn it_waits_for_the_unwatch_that_follows_a_watched_transactions_error() {
 }
 
 #[test]
-fn a_failed_watch_holds_only_a_library_that_may_not_have_awaited_it() {
+fn a_failed_watch_does_not_hold_it_back() {
     let (mut rig, id) = connect("redis-py");
     assert_eq!(halt(&mut rig, id, "WATCH {a}"), format!("-INDOUBT {INVALID}"));
-    let (mut rig, id) = connect("node-redis");
-    assert_eq!(halt(&mut rig, id, "WATCH {a}"), "-INDOUBT");
-    assert!(!rig.gateway.is_finished(id));
 }
 
 #[test]
@@ -116,10 +134,10 @@ fn a_watch_whose_commit_did_not_come_has_failed() {
 }
 
 #[test]
-fn a_resender_that_wrote_before_it_gave_its_name_is_not_disconnected() {
+fn a_resender_that_wrote_before_it_gave_its_name_stays_halted() {
     let mut rig = Rig::new();
     let id = rig.connect_stock(Port::Session);
     assert_eq!(halt(&mut rig, id, "DECR {a}; CLIENT SETINFO LIB-NAME ioredis"), "-INDOUBT +OK");
-    assert_eq!(rig.say_codes(id, "INCR {b}"), "-NOSESSION");
+    assert_eq!(rig.say_codes(id, "INCR {b}; GET {b}"), "-NOSESSION -HALTED");
     assert!(!rig.gateway.is_finished(id));
 }

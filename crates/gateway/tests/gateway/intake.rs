@@ -354,7 +354,7 @@ fn write_until_the_timeout(rig: &mut Rig, id: ConnectionId, library: &str, sets:
 #[test]
 fn a_library_that_would_send_a_pipeline_again_has_its_excess_refused() {
     const SETS: usize = 20_000;
-    for port in [Port::Session, Port::Durable] {
+    for port in Port::ALL {
         let mut rig = Rig::new();
         let id = rig.connect_stock(port);
         assert_eq!(write_until_the_timeout(&mut rig, id, "redis-py", SETS), SETS, "{port:?}");
@@ -372,10 +372,11 @@ fn a_library_that_would_send_a_pipeline_again_has_its_excess_refused() {
 }
 
 #[test]
-fn the_fast_port_only_slows_a_library_that_may_have_no_timeout() {
+fn such_a_library_is_only_slowed_if_its_name_says_that_it_does_not_resend() {
     const SETS: usize = 20_000;
     let mut rig = Rig::new();
     let id = rig.connect_stock(Port::Fast);
+    rig.say(id, "CLIENT SETNAME no-resend-loader");
     let written = write_until_the_timeout(&mut rig, id, "redis-py", SETS);
     assert!(written < SETS);
     assert_eq!(count(&rig.read(id), "-"), 0);

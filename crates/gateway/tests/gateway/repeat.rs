@@ -185,18 +185,23 @@ fn connect_go_redis(rig: &mut Rig, port: Port) -> ConnectionId {
     id
 }
 
+/// On the session port, the two lines that end a halt follow these.
+fn halting(port: Port, codes: &str) -> String {
+    format!("{codes}{}", if port == Port::Session { " -HALTED HALTED" } else { "" })
+}
+
 #[test]
 fn go_redis_gets_no_error_that_makes_it_send_a_whole_pipeline_again() {
     for port in Port::ALL {
         let mut rig = Rig::new();
         let id = connect_go_redis(&mut rig, port);
-        assert_eq!(in_outage(&mut rig, id, "GET {a}"), "-TRYAGAIN:", "{port:?}");
+        assert_eq!(in_outage(&mut rig, id, "GET {a}"), halting(port, "-TRYAGAIN:"), "{port:?}");
 
         let mut rig = Rig::without_view(None);
         let id = connect_go_redis(&mut rig, port);
         rig.send(id, "GET {a}");
         rig.pass_ms(OP_TIMEOUT_MS);
-        assert_eq!(rig.hear_codes(id), "-TRYAGAIN:", "{port:?}, with no view");
+        assert_eq!(rig.hear_codes(id), halting(port, "-TRYAGAIN:"), "{port:?}, with no view");
     }
 }
 
@@ -207,7 +212,11 @@ fn any_write_of_go_redis_may_be_a_repeat() {
         let id = connect_go_redis(&mut rig, port);
         answer(&mut rig, id, "INCR {a}");
         rig.pass_ms(OP_TIMEOUT_MS);
-        assert_eq!(in_outage(&mut rig, id, "INCR {a}; INCR {b}"), "-INDOUBT -INDOUBT", "{port:?}");
+        assert_eq!(
+            in_outage(&mut rig, id, "INCR {a}; INCR {b}"),
+            halting(port, "-INDOUBT -INDOUBT"),
+            "{port:?}"
+        );
     }
 }
 

@@ -1,4 +1,4 @@
-//! The session port, for libraries that send only their unanswered commands again.
+//! The session port, for libraries that may fail one call and send the next.
 
 use tidemark_gateway::{ConnectionId, Port};
 
@@ -32,7 +32,7 @@ fn they_are_known_by_their_names_or_by_an_opening_info() {
         ("INFO server", false),
         ("PING; INFO", false),
         ("CLIENT SETINFO LIB-NAME redis-py; INFO", false),
-        ("CLIENT SETINFO LIB-NAME node-redis", false),
+        ("CLIENT SETINFO LIB-NAME node-redis", true),
         ("CLIENT SETNAME ioredis; CLIENT SETINFO LIB-VER ioredis", false),
         ("INFO; SESSION BEGIN", false),
         ("SESSION BEGIN; CLIENT SETINFO LIB-NAME ioredis; SESSION RESET", false),

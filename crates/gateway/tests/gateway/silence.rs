@@ -491,6 +491,9 @@ fn go_redis_has_every_reply_to_a_pipeline_of_writes_within_its_one_timeout() {
                 rig.publish();
                 heard.extend(rig.read(id));
             }
+            if is_cut_short && commands == 200 {
+                assert_eq!(heard.split_off(commands), ["-HALTED", "HALTED"], "the halt ends");
+            }
             let results = heard.iter().take_while(|it| *it == ":1").count();
             assert!(heard[results..].iter().all(|it| it == "-INDOUBT"), "{heard:?}");
             assert_eq!(results < commands, is_cut_short && commands == 200, "{library}");

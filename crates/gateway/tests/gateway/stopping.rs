@@ -164,34 +164,9 @@ fn stream_through_stop(rig: &mut Rig, id: ConnectionId, command: &str) -> Vec<St
 #[test]
 fn a_library_that_keeps_its_replies_and_never_pauses_is_let_go_before_any_refusal() {
     on_each_port(|rig, id| {
-        rig.say(id, "CLIENT SETINFO LIB-NAME node-redis");
+        rig.say(id, "CLIENT SETINFO LIB-NAME node-redis; SESSION BEGIN; RESET");
         assert_eq!(stream_through_stop(rig, id, "SET k"), vec![":1"; rig.ran]);
     });
-}
-
-#[test]
-fn its_backlog_is_refused_since_it_would_drop_the_rest_of_a_pipeline() {
-    for (is_served, replies) in [(true, ":1 :1 -INDOUBT"), (false, ":1 -INDOUBT -INDOUBT")] {
-        let mut rig = Rig::new();
-        let id = rig.connect_stock(Port::Session);
-        rig.say(id, "CLIENT SETINFO LIB-NAME node-redis");
-        rig.send(id, &format!("SET k {}", "x".repeat(1400)));
-        rig.stop_gateway();
-        for _ in 0..35 {
-            work(&mut rig);
-            pause(&mut rig, 99);
-        }
-        rig.send(id, "DECR k");
-        rig.send(id, "INCR k");
-        rig.pass_ms(2000);
-        if is_served {
-            work(&mut rig);
-        }
-        rig.pass_ms(2000);
-        pause(&mut rig, PAUSE_MS);
-        assert_eq!(rig.hear_codes(id), replies);
-        assert!(rig.gateway.is_finished(id));
-    }
 }
 
 #[test]
@@ -314,4 +289,48 @@ fn a_stall_of_the_gateway_is_not_taken_for_the_end_of_a_pipeline() {
         rig.send(id, "INCR k");
         assert_eq!(finish(rig, id), ":1 :1");
     });
+}
+
+/// ioredis would send its transaction on a new connection, which watches nothing.
+fn watch_through_stop(port: Port, idle_ms: u64) -> (Rig, ConnectionId) {
+    let mut rig = Rig::new();
+    let id = rig.connect_stock(port);
+    rig.say(id, "CLIENT SETINFO LIB-NAME ioredis");
+    rig.send(id, "WATCH k");
+    work(&mut rig);
+    rig.stop_gateway();
+    (0..idle_ms / 100).for_each(|_| pause(&mut rig, 99));
+    assert_eq!(rig.hear(id), ":1");
+    (rig, id)
+}
+
+#[test]
+fn a_connection_ends_only_between_watches() {
+    for port in Port::PLAIN {
+        let (mut rig, id) = watch_through_stop(port, 4500);
+        for _ in 0..20 {
+            rig.send(id, "GET k");
+            work(&mut rig);
+            assert_eq!(rig.hear(id), ":1");
+        }
+        rig.send(id, "MULTI; INCR k; EXEC");
+        assert_eq!(finish(&mut rig, id), "+OK +QUEUED :1");
+    }
+}
+
+#[test]
+fn a_watched_transaction_that_comes_too_late_to_run_is_refused_on_its_own_connection() {
+    let (mut rig, id) = watch_through_stop(Port::Durable, 8000);
+    rig.send(id, "MULTI; INCR k; EXEC");
+    assert_eq!(finish(&mut rig, id), "+OK -INDOUBT -INDOUBT");
+    assert_eq!(rig.ran, 1);
+}
+
+#[test]
+fn a_watch_that_never_ends_holds_a_stop_no_longer_than_a_pipeline_does() {
+    let (mut rig, id) = watch_through_stop(Port::Durable, 8900);
+    assert!(!rig.gateway.is_finished(id));
+    pause(&mut rig, 100);
+    pause(&mut rig, 1);
+    assert!(rig.gateway.is_finished(id));
 }

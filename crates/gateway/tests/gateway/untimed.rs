@@ -106,7 +106,7 @@ fn other_programs_and_other_libraries_are_answered_in_time() {
         (Port::Durable, "ioredis", "PUBLISH news#1 a#/b#"),
         (Port::Durable, "redis-py", FINISH_JOB),
         (Port::Fast, "go-redis", BROADCAST),
-        (Port::Session, "node-redis", FINISH_JOB),
+        (Port::Session, "", FINISH_JOB),
     ] {
         let mut rig = Rig::new();
         let id = connect(&mut rig, port, library);

@@ -105,7 +105,7 @@ impl Conversation {
     }
 
     #[inline]
-    pub(super) fn open_watch(&self) -> Option<&Watched> {
+    pub fn open_watch(&self) -> Option<&Watched> {
         self.watched.as_deref().or_else(|| self.transaction.as_ref()?.watched.as_deref())
     }
 }

@@ -23,13 +23,14 @@ impl Conversation {
     fn probe_oldest(&mut self, turn: &mut Turn) -> Start<()> {
         let probe = self.queue.take_oldest_probe();
         if matches!(turn.rank(), Rank::Oldest | Rank::Former) {
+            self.note_ask(turn);
             return Ok(());
         }
         self.check_list(turn)?;
         let (view, oldest) = (turn.view(), turn.view().oldest_master());
         let is_its_shard = |shard: &ShardId| view.layout.owner(*shard) == oldest;
         match probe {
-            Some((shard, true)) if is_its_shard(&shard) => return Ok(()),
+            Some((shard, true)) if is_its_shard(&shard) => return self.await_pairing(turn),
             Some((_, has_answered)) if !has_answered || turn.is_overdue => {
                 return Err(Refusal::NotRun.into());
             }

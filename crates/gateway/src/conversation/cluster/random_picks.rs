@@ -8,6 +8,9 @@
 //! on nothing of its slot runs on that connection, until the client has had ample time to read the reply.
 //! Plain commands follow it to the same worker. Those that cannot be redirected are refused.
 //! But if that worker has lost the shard, or the client keeps coming, it may have good reason. They then only wait.
+//!
+//! GLIDE scatters even one batch, and nothing can put that in order again. So it is redirected at once, even within
+//! a batch. And a drained worker redirects it too, and keeps its connection, so that it never loses that owner unawares.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -87,10 +90,12 @@ impl Conversation {
         let Some(owner) = owner else { return self.hold_behind_redirection(turn, [slot]) };
         let epoch = turn.view().layout.shards[shard.index()].epoch;
         // Replies keep their order, so it overtakes nothing. One that came alone parts no pipeline.
-        if home.has_moved_between_others(shard, epoch)
-            && !picks.is_redirecting(turn)
-            && picks.sole_piece_bytes == Some(wire_bytes(args))
-            && picks.told.insert(shard, epoch) != Some(epoch)
+        let is_astray = home.has_moved_between_others(shard, epoch);
+        let is_to_go = match self.client.library().scatters_batches {
+            true => is_astray || turn.view().has_drained(home.worker),
+            false => is_astray && picks.sole_piece_bytes == Some(wire_bytes(args)),
+        };
+        if is_to_go && !picks.is_redirecting(turn) && picks.told.insert(shard, epoch) != Some(epoch)
         {
             picks.redirection = Some(Redirection { slot, epoch, first_at: now, last_at: now });
         }

@@ -128,6 +128,10 @@ impl Conversation {
 }
 
 impl RecordedWatches {
+    pub fn has_records(&self) -> bool {
+        !self.open.is_empty()
+    }
+
     /// Their client may come back to this very gateway, and must not then be taken for a neighbour.
     fn leave_open(&mut self, turn: &mut Turn) {
         self.open.clear();
