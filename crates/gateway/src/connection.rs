@@ -106,6 +106,8 @@ impl Connection {
             self.input.tail().extend_from_slice(bytes);
             (self.is_starved, self.quiet_since) = (false, None);
             (self.is_one_pipeline, self.input_at) = (self.conversation.is_idle(), None);
+        } else {
+            self.conversation.note_discarded(bytes);
         }
     }
 

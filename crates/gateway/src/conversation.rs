@@ -80,6 +80,8 @@ use crate::thread::{GatewayConfig, Holdings, Host, Load, State, Tag, Turn};
 enum Life {
     #[default]
     Open,
+    /// It has been sent a spare error, and gets invalid RESP when it next sends anything.
+    Warned,
     /// It has been sent invalid RESP. Its input is discarded until its client hangs up.
     Dismissed,
     /// No further command will run.
@@ -469,6 +471,16 @@ impl Conversation {
     pub fn is_finished(&self) -> bool {
         self.is_over()
             && !self.is_running()
+            && self.queue.output().is_empty()
+            && self.requests() == 0
+    }
+
+    /// Whether it would be finished, but for what it must still put back.
+    pub fn has_only_leftovers(&self) -> bool {
+        self.is_over()
+            && !self.leftovers.is_empty()
+            && self.is_idle()
+            && !self.is_blocked()
             && self.queue.output().is_empty()
             && self.requests() == 0
     }

@@ -1,4 +1,3 @@
-# Expected to fail: open bug D255.
 """A subscriber of default valkey.asyncio fails for ever if its pool gives it a connection whose halt has ended.
 
 Promise: before SESSION BEGIN, a halt ends by itself, and the library reconnects (P30).

@@ -190,8 +190,11 @@ fn a_library_that_picks_workers_at_random_is_told_the_new_owner_and_is_served_if
     let cluster = Cluster::up(THREE_NODES);
     let (key, third) = after_a_drain(&cluster);
     let (mut client, get) = (glide_at(third), format!("GET {key}"));
-    assert_eq!(client.call(&format!("{get}; {get}")), "1; 1");
-    assert!(client.call(&get).starts_with("-MOVED"));
+    let mut ioredis = Raw::at(third);
+    ioredis.call("CLIENT SETINFO LIB-NAME ioredis");
+    assert_eq!(ioredis.call(&format!("{get}; {get}")), "1; 1");
+    assert!(ioredis.call(&get).starts_with("-MOVED"));
+    assert_eq!(client.call(&format!("{get}; {get}")).matches("-MOVED").count(), 2);
     eventually("it to be served", || client.call(&get) == "1");
     assert_eq!(client.call(&get), "1");
     assert_eq!(client.call(&format!("MULTI; {get}; EXEC")), "+OK; +QUEUED; [1]");

@@ -80,6 +80,11 @@ impl Client {
         self.silence.piece_bytes
     }
 
+    /// How many writes without a token that has started.
+    pub fn pipeline_writes(&self) -> usize {
+        self.silence.piece_writes
+    }
+
     pub fn note_hang_up(&mut self) {
         self.silence.has_hung_up = true;
     }

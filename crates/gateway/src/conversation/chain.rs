@@ -52,6 +52,9 @@ impl Conversation {
         let chain = self.transaction.take().expect("the caller checked");
         let slot = chain.encode_chain(turn.scratch, self.database)?;
         self.client.note_write_if(true);
+        if self.port != Port::Session && self.is_ruled_out(turn, &chain) {
+            return Err(self.of_attempt(Refusal::NotRun, true).into());
+        }
         let (session, bytes) = (self.take_session(), turn.scratch.len());
         let mode = if self.port == Port::Session { Mode::Native } else { Mode::Plain };
         let to = Dispatch {
@@ -61,7 +64,8 @@ impl Conversation {
             deadline: turn.deadline,
             time_left,
         };
-        self.submit(turn, session, to, Pending::Chain { bytes });
+        let pending = Pending::Chain { shard: to.shard, bytes };
+        self.submit(turn, session, to, pending);
         Ok(Step::Taken)
     }
 
@@ -70,7 +74,9 @@ impl Conversation {
         let chain = self.transaction.take().expect("the caller checked");
         let slot = chain.encode_chain(turn.scratch, self.database)?;
         let (shard, bytes) = (turn.shard_of(slot), turn.scratch.len());
-        if self.queue.timeouts.rules_out(shard, turn.overdue_at()) {
+        if self.queue.timeouts.rules_out(shard, turn.overdue_at())
+            || self.is_ruled_out(turn, &chain)
+        {
             return Err(Refusal::InDoubt.into());
         }
         let to = Dispatch {
@@ -83,6 +89,10 @@ impl Conversation {
         let session = turn.core.new_session();
         self.submit(turn, session, to, Pending::LoneChain { shard, bytes });
         Ok(Step::Taken)
+    }
+
+    fn is_ruled_out(&self, turn: &Turn, chain: &Transaction) -> bool {
+        self.queue.timeouts.rules_out_any(turn, chain.slots().map(|slot| turn.shard_of(slot)))
     }
 
     /// Whatever became of this attempt, another may have run.
@@ -107,6 +117,7 @@ impl Conversation {
     pub fn finish_chain(
         &mut self,
         turn: &mut Turn,
+        shard: ShardId,
         session: Session,
         result: Result<Answer, Failure>,
     ) {
@@ -119,6 +130,9 @@ impl Conversation {
             Err(Failure::TooLong(_)) => Failure::InDoubt,
             Err(failure) => failure,
         };
+        if matches!(failure, Failure::NotRun | Failure::InDoubt) {
+            self.queue.timeouts.note(turn, Some(shard));
+        }
         // Bad input halts nothing, just as when it is found while the chain is queued.
         if is_own && !matches!(failure, Failure::Invalid(_)) {
             self.withhold(turn, 1, turn.now.time);

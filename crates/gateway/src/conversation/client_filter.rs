@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::command::{Keyword, Refusal, integer};
-use crate::thread::NO_SUBSCRIPTIONS;
+use crate::thread::{NO_SUBSCRIPTIONS, Turn};
 
 /// Each condition is judged for each connection.
 const MAX_CONDITIONS: usize = 16;
@@ -56,6 +56,25 @@ impl Filter {
             });
         }
         if words.is_empty() { Ok(filter) } else { Err(Refusal::syntax()) }
+    }
+
+    /// The ids that it admits at most, if it names any.
+    fn ids(&self) -> Option<&BTreeSet<u64>> {
+        self.conditions
+            .iter()
+            .find_map(|it| if let Condition::Ids(ids) = it { Some(ids) } else { None })
+    }
+
+    /// The lines of this process that it admits, by id. The turn is charged for each one that is read.
+    pub fn choose(&self, turn: &mut Turn, asker: u64) -> Vec<(u64, String)> {
+        let lines = turn.shared.clients.get();
+        let read: Vec<_> = match self.ids() {
+            Some(ids) => ids.iter().filter_map(|id| lines.get_key_value(id)).collect(),
+            None => lines.iter().collect(),
+        };
+        turn.work += read.len();
+        let texts = read.into_iter().map(|(&id, line)| (id, line.text(turn.now.time)));
+        texts.filter(|(_, text)| self.admits(text, asker)).collect()
     }
 
     pub fn admits(&self, line: &str, asker: u64) -> bool {

@@ -178,10 +178,10 @@ impl Conversation {
         }
         self.update_listing(turn);
         self.listing.state.write(State::new(turn.now.time, None, false));
-        let own: String =
-            turn.shared.clients.get().values().map(|it| it.text(turn.now.time)).collect();
-        let lines = own.split_inclusive('\n').chain(others.split_inclusive('\n'));
-        let list: String = lines.filter(|line| wanted.admits(line, self.listing.id)).collect();
+        let own = wanted.choose(turn, self.listing.id);
+        let others = others.split_inclusive('\n').inspect(|_| turn.work += 1);
+        let others = others.filter(|line| wanted.admits(line, self.listing.id));
+        let list: String = own.iter().map(|(_, line)| line.as_str()).chain(others).collect();
         self.reply().text(&list);
         Ok(Step::Taken)
     }

@@ -14,11 +14,12 @@ use crate::client::Input;
 use crate::command::{Port, Verb};
 use crate::thread::Turn;
 
-/// A pool that finds the spare error drops the connection unseen. Any other reader comes to the
-/// second line, which begins with no type of RESP's. That one may be raised for a whole pipeline.
-const INVALID_REPLY: &[u8] =
-    b"-HALTED not executed, because an earlier command failed; reconnect\r\n\
-      HALTED by an earlier failure; if this was a pipeline, its start may have run\r\n";
+/// A pool that finds this drops the connection unseen.
+const SPARE_ERROR: &[u8] =
+    b"-HALTED not executed, because an earlier command failed; reconnect\r\n";
+/// Any other reader comes to this, which begins with no type of RESP's. It may be raised for a whole pipeline.
+const INVALID_LINE: &[u8] =
+    b"HALTED by an earlier failure; if this was a pipeline, its start may have run\r\n";
 
 /// What a library sets up on each of its connections. It forgets what its program then changes by hand.
 #[derive(Default)]
@@ -69,9 +70,32 @@ impl Conversation {
         if self.lacks_session() && !self.client.has_written_without_token() {
             (self.session, self.halt) = (Some(turn.core.new_session()), None);
         } else if self.client.library().leaves_on_invalid_reply && !self.needs_this_connection() {
-            self.queue.out_of_turn().extend_from_slice(INVALID_REPLY);
-            self.life = Life::Dismissed;
+            self.queue.out_of_turn().extend_from_slice(SPARE_ERROR);
+            self.life = Life::Warned;
+            // It may be waiting for the replies to an end that is late, and would then repeat these.
+            if self.client.pipeline_writes() > 1 {
+                self.dismiss();
+            }
         }
+    }
+
+    /// Takes input that will not run. A subscriber would read the invalid line again and again, and has
+    /// nothing to repeat if its connection closes.
+    #[cold]
+    pub fn note_discarded(&mut self, input: &[u8]) {
+        let mut words = input.split(u8::is_ascii_whitespace);
+        let verb =
+            words.find(|it| it.first().is_some_and(u8::is_ascii_alphabetic)).map(Verb::named);
+        match self.life {
+            Life::Warned if matches!(verb, Some(Verb::Subscribe(_))) => self.end_if(true),
+            Life::Warned => self.dismiss(),
+            _ => {}
+        }
+    }
+
+    fn dismiss(&mut self) {
+        self.queue.out_of_turn().extend_from_slice(INVALID_LINE);
+        self.life = Life::Dismissed;
     }
 
     /// Whether its next commands would mean something else on a new one.

@@ -37,11 +37,7 @@ impl Conversation {
             Some(kill) => kill,
             None => {
                 self.update_listing(turn);
-                let lines = clients.get();
-                let chosen =
-                    lines.iter().filter(|it| filter.admits(&it.1.text(turn.now.time), own));
-                let victims = Vec::from_iter(chosen.map(|(&id, _)| id));
-                drop(lines);
+                let victims = Vec::from_iter(filter.choose(turn, own).into_iter().map(|it| it.0));
                 clients.kill(victims.iter().copied().filter(|&id| id != own));
                 let (user, count) = (self.user_name(), victims.len());
                 tracing::info!(peer = %self.peer, user, count, "CLIENT KILL ends connections");

@@ -34,6 +34,8 @@ pub enum Pending {
     Inquiry(Inquiry),
     /// A chain that has no token.
     Chain {
+        /// Its home.
+        shard: ShardId,
         bytes: usize,
     },
     /// A `CHAIN ONCE` that belongs to no session, and runs in no order with other commands.
@@ -66,7 +68,7 @@ impl Pending {
             Pending::Sweep(sweep) => (0, sweep.held_bytes()),
             Pending::TokenCall(token_call) => (token_call.held_bytes(), 0),
             Pending::PlainLoad(reply) => (0, reply.len()),
-            Pending::Chain { bytes } | Pending::LoneChain { bytes, .. } => (*bytes, 0),
+            Pending::Chain { bytes, .. } | Pending::LoneChain { bytes, .. } => (*bytes, 0),
             Pending::Inquiry(_) | Pending::Commit => (0, 0),
         };
         Holdings { running, replies, ..Holdings::default() }
@@ -272,7 +274,7 @@ impl Conversation {
             Pending::PlainLoad(reply) => {
                 self.finish_plain_load(turn, session, result.is_ok().then_some(reply))
             }
-            Pending::Chain { .. } => self.finish_chain(turn, session, result),
+            Pending::Chain { shard, .. } => self.finish_chain(turn, shard, session, result),
             Pending::LoneChain { shard, .. } => self.finish_lone_chain(turn, shard, result),
             Pending::Commit => self.finish_commit(turn, session, result),
         }

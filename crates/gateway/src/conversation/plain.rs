@@ -71,6 +71,9 @@ impl Conversation {
             }
             Err(CrossSlot) => Split::by_key(command, turn.view().settings.shards)?,
         };
+        if self.queue.timeouts.rules_out_any(turn, split.parts.iter().map(|part| part.0)) {
+            return Err(self.of_attempt(Refusal::NotRun, is_write).into());
+        }
         self.queue.push_split(split, is_write, due, self.protocol);
         Ok(Step::Taken)
     }

@@ -17,6 +17,9 @@ impl Conversation {
         self.admit(turn, Applicant { slot: None, has_token: false })?;
         let encoded = turn.scratch.clone();
         let mut sweep = Box::new(Sweep::plan(turn, &encoded, args)?);
+        if self.port != Port::Session && self.queue.timeouts.rules_out_any(turn, sweep.shards()) {
+            return Err(self.of_attempt(Refusal::NotRun, sweep.is_write()).into());
+        }
         let session = self.take_session();
         sweep.issued_before = session.issued();
         self.visit(turn, session, sweep);
@@ -31,6 +34,9 @@ impl Conversation {
         result: Result<Answer, Failure>,
     ) {
         let (now, is_write) = (turn.now.time, sweep.is_write());
+        if matches!(result, Err(Failure::NotRun | Failure::InDoubt)) {
+            self.queue.timeouts.note(turn, sweep.shards().next());
+        }
         let outcome = match result.map(|answer| sweep.absorb(&answer.replies)) {
             Ok(Ok(None)) if now < self.last_moment(turn, true) => {
                 return self.visit(turn, session, sweep);

@@ -109,6 +109,12 @@ impl Gateway {
         client.has_written_without_token() && client.library().keeps_replies
     }
 
+    /// Whether its socket may be shut, though it is not finished. An outage may delay that without end.
+    #[inline]
+    pub fn has_said_all(&self, id: ConnectionId) -> bool {
+        self.connection(id).conversation.has_only_leftovers()
+    }
+
     /// Whether a drain must still wait for it.
     pub fn holds_up_drain(&self, id: ConnectionId) -> bool {
         let is_kept =

@@ -9,6 +9,8 @@ use crate::thread::Turn;
 #[derive(Default)]
 pub struct Timeouts {
     latest: Option<Time>,
+    /// Until when any shard that is out of service is taken to stay so.
+    outage_until: Time,
     /// Until when each such shard is taken to be silent.
     by_shard: HashMap<ShardId, Time>,
 }
@@ -17,7 +19,7 @@ impl Timeouts {
     #[cold]
     pub fn note(&mut self, turn: &Turn, shard: Option<ShardId>) {
         let until = turn.with_grace(Time(0));
-        self.latest = Some(turn.now.time);
+        (self.latest, self.outage_until) = (Some(turn.now.time), until);
         self.by_shard.extend(shard.map(|shard| (shard, until)));
     }
 
@@ -34,5 +36,12 @@ impl Timeouts {
     #[inline]
     pub fn rules_out(&self, shard: ShardId, overdue_at: Option<Time>) -> bool {
         overdue_at.is_some_and(|now| self.by_shard.get(&shard).is_some_and(|&until| now < until))
+    }
+
+    /// The same for a command that needs all of these, which cannot tell which one let the last time out.
+    pub fn rules_out_any(&self, turn: &Turn, mut shards: impl Iterator<Item = ShardId>) -> bool {
+        let overdue_at = turn.overdue_at().filter(|&now| now < self.outage_until);
+        overdue_at.is_some()
+            && shards.any(|it| self.rules_out(it, overdue_at) || turn.core.server_of(it).is_none())
     }
 }

@@ -185,9 +185,9 @@ fn connect_go_redis(rig: &mut Rig, port: Port) -> ConnectionId {
     id
 }
 
-/// On the session port, the two lines that end a halt follow these.
+/// On the session port, the spare error that ends a halt follows these.
 fn halting(port: Port, codes: &str) -> String {
-    format!("{codes}{}", if port == Port::Session { " -HALTED HALTED" } else { "" })
+    format!("{codes}{}", if port == Port::Session { " -HALTED" } else { "" })
 }
 
 #[test]
