@@ -21,6 +21,7 @@ pub(crate) const MARK: [u8; 2] = [0, 0xA0];
 
 /// Stands in place of a hash, and is too short to be one.
 const POP_NOTE: &[u8] = b"pop";
+const CLAIMED_NOTE: &[u8] = b"claimed";
 const DELIVERED_NOTE: &[u8] = b"delivered";
 
 /// The default is that of a command which has none.
@@ -43,8 +44,8 @@ impl<'a> Annex<'a> {
         });
     }
 
-    /// With an empty note, a blocking pop that takes something gives a second reply. That is the note for a
-    /// push that puts it back.
+    /// With a note, a blocking pop that takes something gives a second reply. That is the note for a push that
+    /// puts it back. The pop's own is empty, or else is its world-line, and the pop must then be claimed.
     pub fn attach_pop_note(request: &mut Vec<u8>, note: &[u8]) {
         Annex::attach_note(request, POP_NOTE, note);
     }
@@ -52,6 +53,16 @@ impl<'a> Annex<'a> {
     /// Such a write does not run. It only says that a pop from its key will not be undone.
     pub fn attach_delivered_note(request: &mut Vec<u8>, note: &[u8]) {
         Annex::attach_note(request, DELIVERED_NOTE, note);
+    }
+
+    /// Nor does this. It says that the pop's reply is about to be given.
+    pub fn attach_claimed_note(request: &mut Vec<u8>, note: &[u8]) {
+        Annex::attach_note(request, CLAIMED_NOTE, note);
+    }
+
+    #[inline]
+    pub fn claimed_note(self) -> Option<&'a [u8]> {
+        self.note(CLAIMED_NOTE)
     }
 
     #[inline]

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 pub use self::course::{Course, Findings};
-pub use self::name::Name;
+pub use self::name::{Lifetime, Name};
 use self::simple::MAX_LIFETIME;
 pub use self::simple::{NotSimple, require_simple};
 use crate::reply::{Item, Reader};

@@ -16,6 +16,7 @@ pub mod glob;
 mod integer;
 mod lookup;
 pub mod permit;
+pub mod popped;
 pub mod reply;
 mod sha;
 mod slot;

@@ -4,6 +4,7 @@ mod budget;
 mod field_expiry;
 mod loans;
 mod memory;
+mod names;
 
 use std::cell::Cell;
 
@@ -170,6 +171,10 @@ impl<'s> Db<'s> {
     /// its fields for theirs, since a hash that is emptied goes with no event.
     fn expire_key(&mut self, key: Key) -> bool {
         let is_due = self.deadline(key).is_some_and(|deadline| deadline <= self.now_ms);
+        if is_due && let Some(later) = self.entry(key).and_then(|it| self.reprieve(it)) {
+            _ = self.write(key, Effect::Expire(Some(later)));
+            return false;
+        }
         if is_due {
             // The key goes even if that is too much work. The next charge then fails too.
             _ = self.write(key, Effect::Delete);
@@ -489,7 +494,8 @@ impl<'s> Db<'s> {
         if passed {
             return self.delete(key).map(drop);
         }
-        self.within_memory(|db| db.write(key, Effect::Expire(Some(deadline))))
+        self.within_memory(|db| db.write(key, Effect::Expire(Some(deadline))))?;
+        self.end_lifetime(key)
     }
 
     #[inline(always)]
@@ -510,6 +516,9 @@ impl<'s> Db<'s> {
             let work = cost::EFFECT + entry.key().len();
             if entry.deadline() > Some(self.now_ms) {
                 self.keyspace.reset_alarm(hash, place);
+            } else if self.reprieve(entry).is_some() {
+                entry.key().clone_into(&mut name);
+                self.expire_key(Key::hashed(&name, hash));
             } else {
                 entry.key().clone_into(&mut name);
                 let mut unlogged =

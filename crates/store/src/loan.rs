@@ -9,12 +9,16 @@
 //! | --- | --- |
 //! | A database's number, and a key's name | That key's *ledger*: a hash of [`Loan`]s, with the deadline that the key would have |
 //! | [`RENAMED`], and a [`PopId`] | The name that the pop's key now has |
+//! | [`WITHHELD`], and a [`PopId`] | A [`Withheld`] pop |
+
+use std::time::Duration;
 
 use tidemark_command::Database;
-use tidemark_dpr::Version;
+use tidemark_dpr::{Version, WorldLine};
 use xxhash_rust::xxh3::xxh3_64;
 
 const RENAMED: u8 = u8::MAX;
+const WITHHELD: u8 = u8::MAX - 1;
 /// A loan ends by itself after this time, in case its gateway has died.
 pub const LIFE_MS: i64 = 24 * 3600 * 1000;
 
@@ -52,6 +56,42 @@ impl PopId {
     /// The key that says where a `RENAME` has taken its loan.
     pub fn forwarding_name(self) -> Vec<u8> {
         [&[RENAMED], &to_bytes(self.0)[..]].concat()
+    }
+
+    pub fn withheld_name(self) -> Vec<u8> {
+        [&[WITHHELD], &to_bytes(self.0)[..]].concat()
+    }
+
+    pub fn of_withheld_name(name: &[u8]) -> Option<PopId> {
+        to_words(name.strip_prefix(&[WITHHELD])?).try_into().ok().map(PopId)
+    }
+
+    pub fn version(self) -> Version {
+        Version(self.0[0])
+    }
+}
+
+/// A pop whose reply waits in a gateway for its commit, and leaves only if this is still there when the gateway
+/// claims it. So it has no deadline, and outlasts a flush.
+pub struct Withheld<'a> {
+    /// No later than the one in which it ran.
+    pub worldline: WorldLine,
+    pub uptime: Duration,
+    /// The command that undoes it. It is empty once the pop is claimed.
+    pub push: &'a [u8],
+}
+
+impl<'a> Withheld<'a> {
+    pub fn encode(&self) -> Vec<u8> {
+        [&to_bytes([self.worldline.0.into(), self.uptime.as_secs()]), self.push].concat()
+    }
+
+    pub fn decode(value: &'a [u8]) -> Option<Withheld<'a>> {
+        let (head, push) = value.split_at_checked(16)?;
+        let [worldline, seconds] = to_words(head).try_into().ok()?;
+        let (worldline, uptime) =
+            (WorldLine(worldline.try_into().ok()?), Duration::from_secs(seconds));
+        Some(Withheld { worldline, uptime, push })
     }
 }
 

@@ -4,6 +4,7 @@
 //! on one fails, and blocked clients ask again. While nothing is observed, a write pays one comparison.
 
 use std::mem::replace;
+use std::time::Duration;
 
 use hashbrown::HashMap;
 use tidemark_command::Database;
@@ -52,6 +53,8 @@ struct Observed {
 pub struct Observers {
     pub holds: Holds,
     pub last_pop: PopId,
+    /// How long the cluster has served, once the worker has said so.
+    pub uptime: Option<Duration>,
     pub watches: Watches,
     pub strays: Strays,
     keys: HashMap<KeyId, Observed>,

@@ -1,16 +1,19 @@
 //! [`Store`], the crate's entry point.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use arrayvec::ArrayVec;
 use bumpalo::Bump;
 use tidemark_command::catalog::Catalog;
 use tidemark_command::{Command, Database, Keys};
-use tidemark_dpr::{Version, WallTime, long_turn};
+use tidemark_dpr::{Version, WallTime, WorldLine, long_turn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::activity::SLOW_WORK;
 use crate::changes::{Changes, Garbage, Undo};
 use crate::commands::Interpreter;
-use crate::data::{Collection, Entry, Fields, Value};
+use crate::data::{Collection, Entry, Fields, Scalar, Value};
 use crate::db::Db;
 use crate::dice::{Dice, UndoneDraws};
 use crate::effect::{Corrupt, Effect, Reader};
@@ -19,6 +22,7 @@ use crate::holds::{Holds, needs_other_than_hash};
 use crate::keyspace::Keyspace;
 use crate::limits::cost;
 use crate::limits::{Execution, Limits, MAX_WORK, Refusal, Trial};
+use crate::loan::{LIFE_MS, PopId, Withheld};
 use crate::observers::{KeyId, Takers};
 use crate::replay::Replay;
 use crate::snapshot::{ExportedKey, SnapshotCursor};
@@ -260,6 +264,11 @@ impl Store {
         &mut self.keyspace.observers.holds
     }
 
+    /// How long the cluster has served. Orders' names and loans age by this.
+    pub fn uptime(&mut self) -> &mut Option<Duration> {
+        &mut self.keyspace.observers.uptime
+    }
+
     /// It must be told of each new version, to keep pops in order across loads.
     #[inline]
     pub fn begin_version(&mut self, version: Version) {
@@ -420,6 +429,42 @@ impl Store {
             left -= batch;
         }
         db.alarm_is_due() || db.due_database().is_some()
+    }
+
+    pub fn has_loans(&self) -> bool {
+        self.keyspace.has_loans()
+    }
+
+    /// Undoes the unclaimed pops for whose world-line and version `is_due` holds, and forgets any that is a day old.
+    pub fn return_loans(
+        &mut self,
+        now: WallTime,
+        changes: &mut Changes,
+        is_due: impl Fn(WorldLine, Version) -> bool,
+    ) {
+        let life = Duration::from_millis(LIFE_MS.unsigned_abs());
+        let (uptime, mut pushes) = (self.uptime().unwrap_or_default(), BTreeMap::new());
+        for entry in self.keyspace.loans().into_iter().flat_map(|table| table.iter()) {
+            let Some(pop) = PopId::of_withheld_name(entry.key()) else { continue };
+            let Value::String(Scalar::Bytes(value)) = entry.value() else { continue };
+            match Withheld::decode(value) {
+                Some(it) if !it.push.is_empty() && is_due(it.worldline, pop.version()) => {
+                    pushes.insert(pop, it.push.to_vec());
+                }
+                Some(it) if uptime < it.uptime + life => {}
+                _ => _ = pushes.insert(pop, Vec::new()),
+            }
+        }
+        let limits = Limits { keeps_holds: true, ..Limits::NONE };
+        for (pop, push) in pushes {
+            if let Ok((push, _)) = Command::parse(&push) {
+                self.execute_within((push, []), &Hint::NONE, now, changes, &mut Vec::new(), limits);
+            } else {
+                let Store { keyspace, dice, interpreter, .. } = self;
+                _ = Db::new(keyspace, changes, dice, interpreter, &Hint::NONE, now, limits)
+                    .stop_withholding(pop);
+            }
+        }
     }
 
     /// When [`expire`](Self::expire) next has work. No key expires earlier; but if a deadline was

@@ -53,17 +53,17 @@ impl<'a> Piece<'a> {
 
 /// The request with which a restore runs one step of a chain that its backup left unfinished. It is
 /// a write with an ordinary receipt, and its reply is the step's result. It runs as at `opened_at`, since
-/// the keys that its chain's check found may have expired by now.
-pub fn encode_step(Step { command, role }: Step, opened_at: WallTime) -> Vec<u8> {
+/// the keys that its chain's check found may have expired by now. A closing has none, and runs by its shard's clock.
+pub fn encode_step(Step { command, role }: Step, opened_at: Option<WallTime>) -> Vec<u8> {
     let mut request = STEP_MARK.to_vec();
     put_step(&(role, opened_at), &mut request);
     request.extend_from_slice(command.as_bytes());
     request
 }
 
-pub(crate) fn decode_step(request: &[u8]) -> Option<(Step<'_>, WallTime)> {
+pub(crate) fn decode_step(request: &[u8]) -> Option<(Step<'_>, Option<WallTime>)> {
     let mut bytes = request.strip_prefix(&STEP_MARK)?;
-    let (role, opened_at): (Role, WallTime) = take_step(&mut bytes)?;
+    let (role, opened_at): (Role, Option<WallTime>) = take_step(&mut bytes)?;
     Some((Step { command: Command::parse(bytes).ok()?.0, role }, opened_at))
 }
 

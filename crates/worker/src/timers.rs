@@ -127,6 +127,7 @@ impl Worker {
         self.replication.unreached.send_probes(cx, now.time);
         self.host.read_copies(cx);
         self.host.tidy_shared_logs(cx, now.time);
+        self.ageing.review(cx, now);
         let has_more_to_expire = self.requests.expire(cx, now);
         for shard in cx.shards.iter_mut() {
             shard.writer.tick(now.time);

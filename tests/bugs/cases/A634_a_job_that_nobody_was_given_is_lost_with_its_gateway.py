@@ -1,8 +1,6 @@
-# Expected to fail: open bug A634.
 """A confirmed job is lost with a gateway, although its pop was not yet committed, so no reply can have left.
 
-Promise: a client that hangs up "takes nothing. An element that was popped for it is pushed back". The manual excuses a gateway that
-dies, "as in Redis". But Redis replies as it pops. Here the element is at risk for as long as commits stall, even after its client left.
+Promise: a client that hangs up "takes nothing. An element that was popped for it is pushed back".
 
 Trigger: jobs are confirmed on the durable port. Commits then stall, since etcd is paused. Consumers ask one gateway for the
 jobs, hear nothing, and hang up. Two seconds later that gateway's process is killed. The jobs' shard is on another machine.

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A635.
 """A switchover closes the cluster while a gateway still owes it some popped jobs, so the standby opens without them.
 
 Promise: a client that hangs up "takes nothing. An element that was popped for it is pushed back" (clients.md), and in a switchover

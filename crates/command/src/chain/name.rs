@@ -9,7 +9,10 @@
 //! *2
 //! :70
 //! :30
+//! @90412+3600
 //! ```
+//!
+//! The last line is its [`Lifetime`]. An outcome that 0.4.0 wrote has none.
 
 use std::io::Write;
 use std::time::Duration;
@@ -25,6 +28,32 @@ const HEAD: &[u8] = b"ONCE ";
 const DIGEST_DIGITS: usize = 32;
 const CONFLICT: &str = "CONFLICT this name's key holds something other than the outcome of these \
     steps; nothing was changed";
+
+/// How long a name lives by the cluster's uptime, which no machine's clock can hasten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lifetime {
+    /// The uptime at its closing.
+    pub began: Duration,
+    pub length: Duration,
+}
+
+impl Lifetime {
+    /// Parts a value into an outcome and its lifetime, if it has both.
+    pub fn split(value: &[u8]) -> Option<(&[u8], Lifetime)> {
+        value.strip_prefix(HEAD).filter(|_| value.len() <= Name::MAX_OUTCOME_BYTES)?;
+        let (outcome, line) = value.split_at(value.iter().rposition(|&it| it == b'\n')?);
+        let (began, length) = str::from_utf8(line).ok()?.strip_prefix("\n@")?.split_once('+')?;
+        let seconds = |text: &str| text.parse().ok().map(Duration::from_secs);
+        Some((outcome, Lifetime { began: seconds(began)?, length: seconds(length)? }))
+    }
+
+    fn write(self, out: &mut Vec<u8>) {
+        for (mark, span) in [("\n@", self.began), ("+", self.length)] {
+            out.extend_from_slice(mark.as_bytes());
+            out.extend_from_slice(itoa::Buffer::new().format(span.as_secs()).as_bytes());
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Name<'a> {
@@ -78,7 +107,12 @@ impl<'a> Name<'a> {
     }
 
     /// The write with which a chain closes, unless its reply is no outcome.
-    pub fn closing<'b>(self, reply: &[u8], out: &'b mut Vec<u8>) -> Option<Step<'b>> {
+    pub fn closing<'b>(
+        self,
+        reply: &[u8],
+        uptime: Duration,
+        out: &'b mut Vec<u8>,
+    ) -> Option<Step<'b>> {
         if lacked_memory(reply) {
             return None;
         }
@@ -88,6 +122,7 @@ impl<'a> Name<'a> {
         while let Ok(item) = items.next() {
             write_line(item, &mut value);
         }
+        Lifetime { began: uptime, length: self.lifetime() }.write(&mut value);
         out.clear();
         self.command.database().write_prefix(out);
         encode_command(out, &[b"setex", self.key(), self.seconds(), &value]);
@@ -98,6 +133,7 @@ impl<'a> Name<'a> {
     pub fn write_repeat(self, value: Option<&[u8]>, out: &mut Vec<u8>) {
         let start = out.len();
         self.write_head(out);
+        let value = value.map(|it| Lifetime::split(it).map_or(it, |(outcome, _)| outcome));
         let lines = value.and_then(|value| value.strip_prefix(&out[start..]));
         out.truncate(start);
         // Anyone may write to the key, so nothing in it is trusted.
@@ -185,7 +221,11 @@ mod tests {
     fn outcome(steps: &[&str], reply: &Reply) -> Option<Vec<u8>> {
         let (request, mut encoded, mut out) = (request("60", steps), Vec::new(), Vec::new());
         reply.encode(&mut encoded);
-        let closing = Chain::parse(&request).unwrap().name().unwrap().closing(&encoded, &mut out);
+        let closing = Chain::parse(&request).unwrap().name().unwrap().closing(
+            &encoded,
+            Duration::from_millis(7500),
+            &mut out,
+        );
         Some(closing?.command.args().last().unwrap().to_vec())
     }
 
@@ -219,7 +259,12 @@ mod tests {
     #[test]
     fn a_stored_outcome_keeps_its_form_and_a_damaged_one_is_a_conflict() {
         let value = outcome(&["INCR a"], &Reply::Array(vec![Reply::Int(1)])).unwrap();
-        assert_eq!(str::from_utf8(&value), Ok("ONCE 5d3750001eceb1228efffe6e59c7cd46\n*1\n:1"));
+        assert_eq!(
+            str::from_utf8(&value),
+            Ok("ONCE 5d3750001eceb1228efffe6e59c7cd46\n*1\n:1\n@7+60")
+        );
+        let (timeless, _) = Lifetime::split(&value).unwrap();
+        assert_eq!(repeat(&["INCR a"], timeless), Reply::Array(vec![Reply::Int(1)]));
         let head = &value[..HEAD.len() + DIGEST_DIGITS];
         for rest in ["", "\n", "\n:1", "\n*2\n:1", "\n*1\n:1\n:1", "\n*1\n*0", "\n-a\rb", "\né"] {
             let damaged = [head, rest.as_bytes()].concat();

@@ -26,7 +26,7 @@ pub(super) fn settle(shards: &[Receipts], target: &mut Target) -> Result<(), Sto
                 let result =
                     match shards[shard_of(step.slot(), shards.len()).index()].chains().check(id) {
                         StepVerdict::Repeat(result) => result.to_vec(),
-                        StepVerdict::New => target.run_step(step, record.opened_at)?,
+                        StepVerdict::New => target.run_step(step, Some(record.opened_at))?,
                         StepVerdict::Stale => return Err(Stop::Unsettled(home, chain)),
                     };
                 course.advance(&result)?;
@@ -34,9 +34,8 @@ pub(super) fn settle(shards: &[Receipts], target: &mut Target) -> Result<(), Sto
             if let Some(name) = course.name() {
                 let (mut reply, mut write) = (Vec::new(), Vec::new());
                 course.write_reply(&mut reply);
-                if let Some(step) = name.closing(&reply, &mut write) {
-                    let now = target.wall_time();
-                    target.run_step(step, now)?;
+                if let Some(step) = name.closing(&reply, target.uptime(), &mut write) {
+                    target.run_step(step, None)?;
                 }
             }
             course.describe_failure().inspect(|commands| report(commands));

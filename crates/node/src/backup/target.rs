@@ -308,15 +308,15 @@ impl Target {
     }
 
     /// Runs a step of a chain, and gives its result.
-    pub fn run_step(&mut self, step: Step, opened_at: WallTime) -> Result<Vec<u8>, Stop> {
+    pub fn run_step(&mut self, step: Step, opened_at: Option<WallTime>) -> Result<Vec<u8>, Stop> {
         Ok(self
             .run(shard_of(step.slot(), self.shards), &encode_step(step, opened_at))?
             .replies
             .into_vec())
     }
 
-    pub fn wall_time(&self) -> WallTime {
-        self.reactor.now().wall
+    pub fn uptime(&mut self) -> Duration {
+        self.view().uptime.time() - Time(0)
     }
 
     /// Runs one operation.

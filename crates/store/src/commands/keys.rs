@@ -232,7 +232,9 @@ fn randomkey(db: &mut Db, _: Args, out: &mut Out) -> Outcome {
 fn random_live_entry<'d>(db: &'d Db) -> Result<Option<&'d Entry>, Refusal> {
     /// So many keys can be walked past in a few times what one draw takes.
     const KEYS_PER_DRAW: usize = 32;
-    let is_live = |entry: &&Entry| entry.deadline().is_none_or(|deadline| deadline > db.now_ms);
+    let is_live = |entry: &&Entry| {
+        entry.deadline().is_none_or(|deadline| deadline > db.now_ms) || db.reprieve(entry).is_some()
+    };
     let table = db.table();
     for _ in 0..=table.len() / KEYS_PER_DRAW {
         db.charge(pick::SAMPLE_WORK)?;

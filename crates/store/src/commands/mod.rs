@@ -168,12 +168,14 @@ pub fn run(db: &mut Db, command: Command, reply: &mut Vec<u8>, limit: usize) {
     let lookups = if is_transaction { 0 } else { args.len().saturating_sub(1) };
     db.may_grow |= command.may_grow();
     let is_delivery = db.annex.delivered_note().is_some();
-    if !is_delivery && db.activity().count(command) {
+    let is_claim = db.annex.claimed_note().is_some();
+    if !(is_delivery || is_claim) && db.activity().count(command) {
         let (database, now_ms) = (db.database(), db.now_ms);
         db.activity().sample(command, database, now_ms);
     }
     db.respect_holds(command);
     let outcome = match db.charge(cost::COMMAND + lookups * cost::LOOKUP + cost::reading(bytes)) {
+        Ok(()) if is_claim => put_back::claim(db, &mut out),
         Ok(()) if is_delivery => put_back::note_delivery(db, args, &mut out),
         Ok(()) if bytes < MAX_STRING_BYTES => (definition(command).run)(db, args, &mut out),
         _ => Err(TOO_LONG),

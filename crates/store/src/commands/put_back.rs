@@ -6,6 +6,8 @@
 
 use hashbrown::HashMap;
 use tidemark_command::Args;
+use tidemark_command::popped::{Origin, Popped};
+use tidemark_dpr::WorldLine;
 
 use super::lists::{self, End};
 use super::{Fail, Out, Outcome, SYNTAX, zsets};
@@ -39,6 +41,7 @@ impl Note {
 
     /// Returns what was left of the pop's loans, and the deadline that their key would have.
     fn end_loans(&self, db: &mut Db, key: Key) -> Result<(Vec<Lent>, Option<Deadline>), Refusal> {
+        db.stop_withholding(self.pop)?;
         db.with_ledger(key, |db, ledger| {
             let (mut left, deadline) = (Vec::new(), db.deadline(ledger));
             let members = self.members.iter().map(|&hash| to_bytes([hash]));
@@ -96,20 +99,42 @@ pub fn pop_with_note<'a>(
     out: &mut Out,
     pop: impl FnOnce(&mut Db, &mut Out) -> Outcome,
 ) -> Outcome {
-    let is_wanted = db.annex.pop_note().is_some();
+    let (is_wanted, start) = (db.annex.pop_note().is_some(), out.bytes.len());
+    let withheld_in = db.annex.pop_note().and_then(|it| it.try_into().ok()).map(u32::from_le_bytes);
     for name in names.take_while(|_| is_wanted) {
         db.charge(cost::LOOKUP)?;
         let key = db.key(name);
         let Some(entry) = db.entry(key) else { continue };
         let Some(collection) = entry.collection() else { break };
         let (deadline, lent) = (entry.deadline(), portion.of(db, collection)?);
+        let origin = match collection {
+            Collection::List(_) if portion.is_last => Origin::Tail,
+            Collection::List(_) => Origin::Head,
+            _ => Origin::SortedSet,
+        };
         let (done, pop) = (pop(db, out)?, db.next_pop());
         let loans: Vec<_> = lent.into_iter().map(|lent| Loan { pop, lent }).collect();
         db.lend(key, deadline, &loans)?;
         out.bulk(&Note::encode(pop, &loans));
+        if let Some(worldline) = withheld_in
+            && let Some(popped) = Popped::decode(&out.bytes[start..])
+        {
+            db.withhold(pop, WorldLine(worldline), &popped.push(db.database(), origin))?;
+        }
         return Ok(done);
     }
     pop(db, out)
+}
+
+/// A gateway is about to give a pop's reply. Says whether it may.
+#[cold]
+pub fn claim(db: &mut Db, out: &mut Out) -> Outcome {
+    let Note { pop, .. } = Note::decode(db.annex.claimed_note().ok_or(SYNTAX)?)?;
+    let is_withheld = db.is_withheld(pop);
+    if is_withheld {
+        db.withhold(pop, WorldLine::default(), &[])?;
+    }
+    Ok(out.int(is_withheld))
 }
 
 /// The client has what was popped from the key in `args`.

@@ -103,6 +103,13 @@ impl Db<'_> {
         {
             self.refuse(Refusal::Held);
         }
+        let names = &self.keyspace.observers.holds.names;
+        if !names.is_empty()
+            && self.limits.keeps_holds
+            && names.has_key_of(command, self.database())
+        {
+            self.refuse(Refusal::Held);
+        }
     }
 
     /// The same for a change to a key that the command does not name.

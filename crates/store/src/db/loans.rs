@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use tidemark_command::Database;
+use tidemark_dpr::WorldLine;
 
 use super::{Db, as_fields};
 use crate::data::{Deadline, Fields, Key, Kind, Scalar};
 use crate::effect::Effect;
 use crate::limits::{Refusal, cost};
-use crate::loan::{LIFE_MS, Lent, Loan, PopId, hash_of, ledger_name, to_bytes};
+use crate::loan::{LIFE_MS, Lent, Loan, PopId, Withheld, hash_of, ledger_name, to_bytes};
 
 impl Db<'_> {
     pub fn next_pop(&mut self) -> PopId {
@@ -31,6 +32,34 @@ impl Db<'_> {
                 db.write(ledger, Effect::Expire(deadline))?;
             }
             Ok(())
+        })
+    }
+
+    /// Records a pop whose reply waits for its commit, with the `push` that undoes it.
+    pub fn withhold(
+        &mut self,
+        pop: PopId,
+        worldline: WorldLine,
+        push: &[u8],
+    ) -> Result<(), Refusal> {
+        let uptime = self.keyspace.observers.uptime.unwrap_or_default();
+        let (name, value) = (pop.withheld_name(), Withheld { worldline, uptime, push }.encode());
+        self.charge(cost::reading(4 * value.len()))?;
+        self.in_database(Database::LOANS, |db| {
+            db.write(db.hash(&name), Effect::Put(Scalar::Bytes(&value), None))
+        })
+    }
+
+    pub fn is_withheld(&self, pop: PopId) -> bool {
+        self.has_entry_in(Database::LOANS, &pop.withheld_name())
+    }
+
+    pub fn stop_withholding(&mut self, pop: PopId) -> Result<(), Refusal> {
+        if !self.is_withheld(pop) {
+            return Ok(());
+        }
+        self.in_database(Database::LOANS, |db| {
+            db.write(db.hash(&pop.withheld_name()), Effect::Delete)
         })
     }
 
@@ -148,6 +177,7 @@ impl Db<'_> {
     /// Of one database, or of all.
     pub fn flush_loans(&mut self, only: Option<Database>) -> Result<(), Refusal> {
         let names = self.keyspace.loans().into_iter().flat_map(|it| it.iter()).map(|it| it.key());
+        let names = names.filter(|name| PopId::of_withheld_name(name).is_none());
         let names = names.filter(|name| only.is_none_or(|it| name[0] == it.number()));
         let names = names.map(|name| self.copy(name)).collect::<Result<Vec<_>, _>>()?;
         names.iter().try_for_each(|name| {

@@ -11,9 +11,10 @@
 //! An earlier release may have left a chain part way that has other steps. Its hold is *exclusive*: the
 //! shard runs no request and expires nothing until it ends, and those steps run as of their check.
 //!
-//! The worker logs each hold, but not who is next. While nothing is held, a command pays two comparisons.
+//! The worker logs each hold, but not who is next. While nothing is held, a command pays three comparisons.
 
 mod access;
+mod names;
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
@@ -27,11 +28,17 @@ use self::access::{
     UNCHANGED,
 };
 pub(crate) use self::access::{is_counter, needs_other_than_hash};
+use self::names::Names;
 
 /// Whoever is next loses its place if it has not asked again for this long.
 const NEXT_LIFE_MS: u64 = 250;
 /// About what one key of a hold takes, in bytes and in units of work.
 const KEY_COST: usize = 128;
+
+/// How far rivals may move a held counter. With [`MARGIN_AFTER_LOAD`] for each of 2^17 loads, that is its range.
+const MARGIN: u64 = COUNTER_RANGE / 2;
+/// How far they had moved it is not logged, so each load or rollback leaves only this much.
+const MARGIN_AFTER_LOAD: u64 = 1 << 44;
 
 /// The first access of an exclusive hold.
 const EXCLUSIVE: Access = Access { id: EVERY_KEY, needs: UNCHANGED, breaks: 0, amount: 0 };
@@ -182,7 +189,7 @@ impl HeldKey {
 
     /// An access that would let a counter move too far counts as one that breaks it.
     fn with_drift(&self, access: Access) -> Access {
-        let is_far = access.amount > 0 && self.drift.saturating_add(access.amount) >= COUNTER_RANGE;
+        let is_far = access.amount > 0 && self.drift.saturating_add(access.amount) >= MARGIN;
         Access { breaks: access.breaks | if is_far { COUNTER } else { 0 }, ..access }
     }
 }
@@ -204,6 +211,7 @@ struct Attempt {
 
 #[derive(Default)]
 pub struct Holds {
+    pub names: Names,
     attempt: Option<Attempt>,
     keys: HashMap<u64, HeldKey>,
     next: HashMap<u64, Next>,
@@ -254,6 +262,15 @@ impl Holds {
             let key = self.keys.entry(access.id).or_default();
             key.count(access, 1);
             key.drift = key.drift.saturating_add(access.amount);
+        }
+    }
+
+    /// The same for a hold that was logged.
+    pub fn take_up(&mut self, hold: &Hold) {
+        self.restore(hold);
+        for access in &hold.accesses {
+            let key = self.keys.get_mut(&access.id).expect("it is held");
+            key.drift = key.drift.max(MARGIN - MARGIN_AFTER_LOAD);
         }
     }
 

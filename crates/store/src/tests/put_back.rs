@@ -1,7 +1,8 @@
 //! What is pushed back ends up as it would have if it had never been popped.
 
 use tidemark_command::annex::Annex;
-use tidemark_dpr::Version;
+use tidemark_command::popped::Popped;
+use tidemark_dpr::{Version, WorldLine};
 
 use super::*;
 
@@ -185,4 +186,56 @@ fn a_loan_ends_with_its_delivery_or_after_a_day() {
         play(&mut shard, "1");
         assert_eq!(loans(&shard), 0);
     }
+}
+
+/// Runs a pop whose reply waits for its commit, and returns the command that claims it.
+fn withhold(shard: &mut Shard, pop: &str, worldline: u32) -> Vec<u8> {
+    let (mut pop, mut replies) = (words(pop), Vec::new());
+    Annex::attach_pop_note(&mut pop, &worldline.to_le_bytes());
+    let (command, now) = (Command::parse(&pop).unwrap().0, WallTime(shard.now_ms));
+    shard.store.execute(command, now, &mut shard.changes, &mut replies);
+    Popped::decode(&replies).unwrap().claim(command.database()).unwrap()
+}
+
+fn return_loans(shard: &mut Shard, since: u32) {
+    let is_due = |worldline: WorldLine, _| worldline.0 >= since;
+    shard.store.return_loans(WallTime(shard.now_ms), &mut shard.changes, is_due);
+}
+
+#[test]
+fn a_withheld_pop_is_either_claimed_or_returned_by_its_shard_even_after_a_failover() {
+    for (setup, pop, read) in [
+        ("rpush k a b c", "blpop k 0", "lrange k 0 -1"),
+        ("rpush k a b c", "blmpop 0 1 k right count 2", "lrange k 0 -1"),
+        ("zadd k 1.5 a 2 b 3 c", "bzpopmax k 0", "zrange k 0 -1 withscores"),
+        ("zadd k 1.5 a 2 b 3 c", "bzmpop 0 1 k min count 2", "zrange k 0 -1 withscores"),
+    ] {
+        let shard = &mut Shard::new(0);
+        shard.say(setup);
+        let whole = shard.say(read);
+        let claims = [withhold(shard, pop, 1), withhold(shard, pop, 1)];
+        fail_over(shard, 2);
+        return_loans(shard, 1);
+        assert_eq!((shard.say(read), loans(shard)), (whole.clone(), 0), "{pop}");
+        assert_eq!(claims.map(|it| shard.execute(&it)), [Reply::Int(0), Reply::Int(0)]);
+
+        let claim = withhold(shard, pop, 1);
+        let rest = shard.say(read);
+        return_loans(shard, 2);
+        assert_eq!(shard.execute(&claim), Reply::Int(1), "an earlier world-line's was returned");
+        return_loans(shard, 1);
+        assert_eq!(shard.say(read), rest, "a claimed one was returned");
+    }
+}
+
+#[test]
+fn a_withheld_pop_can_be_claimed_after_a_flush_or_by_any_clock_until_a_day_has_been_served() {
+    let shard = &mut Shard::new(0);
+    shard.say("rpush k a");
+    let claim = withhold(shard, "blpop k 0", 1);
+    play(shard, "del k;flushall;1000000000");
+    assert_eq!(shard.execute(&claim), Reply::Int(1));
+    *shard.store.uptime() = Some(std::time::Duration::from_secs(86_400));
+    return_loans(shard, 1);
+    assert_eq!(loans(shard), 0);
 }

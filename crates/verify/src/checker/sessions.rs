@@ -3,7 +3,7 @@
 use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
 
 use super::{At, Checker, Fate, Op, OpIndex, Rule};
-use crate::history::{Action, Ask, Naming, OpId, Outcome, SessionKind, Value};
+use crate::history::{Action, Ask, OpId, Outcome, SessionKind, Value};
 
 /// What a session knows so far, and in the end.
 #[derive(Default)]
@@ -272,13 +272,6 @@ impl Checker<'_> {
         let (Ask::Stray(id), &Outcome::Value(stray)) = (event.ask, &event.outcome) else { return };
         let op = self.op(self.find(id).expect("a stray attempt is of a recorded operation"));
         let Some((replied, value)) = op.answer.filter(|_| op.action.is_write()) else { return };
-        // Far past the memory limit, `OOM` leaves no receipt. Another chain may then give the name an outcome,
-        // which every later attempt must get.
-        let naming = self.history.workload.naming(id);
-        let is_shared = matches!(naming, Naming::Repeated | Naming::Contested);
-        if stray == Value::OutOfMemory && is_shared && event.sent <= replied {
-            return;
-        }
         // The number of a write that was lost may since have gone to the same command.
         let is_after = event.sent > replied && !matches!(op.fate, Fate::ToldLost(_));
         if is_after || op.action == Action::Chain || !self.may_roll_back(op.sent, replied) {

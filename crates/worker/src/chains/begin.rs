@@ -126,7 +126,12 @@ impl Chains {
                 if claim.number != ONE_CHAIN_CLAIM
                     && home.receipts.is_closed(claim.stamp, run.may_grow)
                 {
-                    return Ok(home.close(now.time, claim, request, &run, body));
+                    return Ok(home.refuse_closed_chain(
+                        with,
+                        (request, claim),
+                        (chain, &run),
+                        body,
+                    ));
                 }
                 let refusal = if home.lacks_memory_for_chain(with.budget, &run) {
                     Outcome::OutOfMemory
@@ -141,7 +146,7 @@ impl Chains {
                     body.extend_from_slice(&number.placeholder());
                     return Ok(Outcome::Ran(home.versions.open()));
                 };
-                Ok(home.refuse_chain(with, (request, claim), &run, refusal, body))
+                Ok(home.refuse_chain(with, (request, claim), (chain, &run), refusal, body))
             });
         outcome.unwrap_or_else(Ok)
     }

@@ -19,7 +19,6 @@ use tidemark_proto::{
 };
 use tidemark_store::{Hold, Limits, Refusal, Rehearsal, StepFailure, set_bits};
 
-use super::names::Names;
 use super::{Shard, StepContext};
 use crate::budget::Budget;
 use crate::run::Run;
@@ -222,19 +221,19 @@ impl Shard {
 
     /// Replaces every reservation with the holds that are logged, and the names with the records' own.
     pub(crate) fn restore_holds(&mut self) {
-        self.names = Names::of(self.receipts.chains());
         let holds = self.store.holds();
         (*holds, self.reservations) = Default::default();
         for (chain, mut logged) in self.receipts.chains().holds() {
             let round = take_step(&mut logged).filter(|_| !planted("chains: restore no hold"));
             let Some(round) = round else { continue };
             let hold = Hold::decode(logged);
-            holds.restore(&hold);
+            holds.take_up(&hold);
             let (bytes, hold) = (hold.cost(), Some(hold));
             let restored = Reservation { hold, bytes, round, is_old: true, ..Default::default() };
             self.reservations.by_chain.insert(chain, restored);
             self.reservations.bytes += bytes;
         }
+        self.restore_names();
     }
 
     /// The reservations that were restored, or were there at the last call too.

@@ -43,7 +43,7 @@ impl Shard {
         }
         let start = out.len();
         if run.is_import {
-            self.import(frame.commands, out);
+            self.import(now, frame.commands, out);
         } else if let Some(blocking) = run.blocking {
             if let Some(outcome) = self.run_blocking(now, (pending, hint), blocking, budget, out) {
                 return outcome;
@@ -302,9 +302,9 @@ impl Shard {
     }
 
     #[cold]
-    fn import(&mut self, piece: &[u8], out: &mut Vec<u8>) {
+    fn import(&mut self, now: Now, piece: &[u8], out: &mut Vec<u8>) {
         if let Some((step, opened_at)) = decode_step(piece) {
-            return self.import_step(opened_at, step, out);
+            return self.import_step(opened_at.unwrap_or(now.wall), step, out);
         }
         let piece = Piece::decode(piece).expect("it has been checked");
         let import = self.import.get_or_insert_default();

@@ -1,44 +1,26 @@
 //! The names of `CHAIN ONCE`, on their home.
 //!
-//! While a chain is open its record has the name, and repeats wait. The closing writes the outcome to the
+//! While a chain is open its record has the name, and repeats wait, as does any command on its key. The closing writes the outcome to the
 //! name's key, which answers them from then on. Both change in one operation, so any cut has one or the other.
-
-use std::collections::BTreeMap;
 
 use tidemark_command::chain::Name;
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{Attempt, ChainNumber, Chains, Claim};
+use tidemark_dpr::{Attempt, Claim};
 use tidemark_proto::{ONE_CHAIN_CLAIM, Outcome, Request};
 use tidemark_store::Limits;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Shard, StepContext};
 
-/// Finds the open chain that has a name. Two names with one hash only wait for each other.
-#[derive(Default)]
-pub(super) struct Names(BTreeMap<u64, ChainNumber>);
-
-impl Names {
-    pub fn of(chains: &Chains) -> Names {
-        let mut names = Names::default();
-        for (number, record) in chains.records().filter(|_| !planted("chains: restore no name")) {
+impl Shard {
+    pub(super) fn restore_names(&mut self) {
+        let records = self.receipts.chains().records();
+        for (number, record) in records.filter(|_| !planted("chains: restore no name")) {
             if let Ok((Some(name), _)) = Name::split(&record.commands) {
-                names.insert(name, number);
+                self.store.holds().names.insert(name, number);
             }
         }
-        names
     }
 
-    pub fn insert(&mut self, name: Name, number: ChainNumber) {
-        self.0.insert(hash_of(name), number);
-    }
-}
-
-fn hash_of(name: Name) -> u64 {
-    xxh3_64_with_seed(name.key(), name.as_step().command.database().number().into())
-}
-
-impl Shard {
     /// Answers a request that has no receipt, unless its name is free.
     pub fn answer_by_name(
         &mut self,
@@ -47,7 +29,7 @@ impl Shard {
         name: Name,
         out: &mut Vec<u8>,
     ) -> Option<Outcome> {
-        if let Some(open) = self.names.0.get(&hash_of(name)) {
+        if let Some(open) = self.store.holds().names.chain_with(name) {
             reached("chains: a repeat waits for its name");
             out.extend_from_slice(&open.placeholder());
             return Some(self.not_run(now.time, Some(*claim), Outcome::Deferred));
@@ -86,7 +68,9 @@ impl Shard {
     /// the memory, and holds the key. Returns false, and does neither, if the store refuses the write.
     pub(super) fn close_name(&mut self, with: &mut StepContext, name: Name, reply: &[u8]) -> bool {
         let mut command = Vec::with_capacity(160);
-        if let Some(write) = name.closing(reply, &mut command) {
+        if let Some(write) =
+            name.closing(reply, self.store.uptime().unwrap_or_default(), &mut command)
+        {
             let on = (&mut self.store, &mut self.changes);
             let limits = (with.now.wall, Limits::NONE);
             let execution = with.runner.run(write, on, limits, |_| true, &mut Vec::new());
@@ -98,7 +82,7 @@ impl Shard {
             self.load_meter.add_unprefetched(1);
             self.hash.follow(self.changes.redo());
         }
-        self.names.0.remove(&hash_of(name));
+        self.store.holds().names.remove(name);
         true
     }
 }

@@ -117,13 +117,44 @@ impl Shard {
         if !budget.has_reserve() || self.has_too_many_receipts() {
             return self.close(now, &claim, request, run, out);
         }
+        self.fail_with_receipt(now, (request, &claim), run, budget, out)
+    }
+
+    /// Refuses a token's `CHAIN ONCE` for want of memory. Another client may then give its name an outcome, which
+    /// would answer a retry. So it gets `OOM` only with a receipt, and stays in doubt while there is no room for one.
+    #[cold]
+    pub(super) fn refuse_order(
+        &mut self,
+        now: Time,
+        (request, claim): (&Request, &Claim),
+        run: &Run,
+        budget: &mut Budget,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        match budget.is_out_of_memory() && (!budget.has_reserve() || self.has_too_many_receipts()) {
+            false => self.fail_with_receipt(now, (request, claim), run, budget, out),
+            true if planted("chains: an order's OOM leaves no receipt") => {
+                self.close(now, claim, request, run, out)
+            }
+            true => Outcome::Doubted,
+        }
+    }
+
+    fn fail_with_receipt(
+        &mut self,
+        now: Time,
+        (request, claim): (&Request, &Claim),
+        run: &Run,
+        budget: &mut Budget,
+        out: &mut Vec<u8>,
+    ) -> Outcome {
         let start = out.len();
         fail_each(run, OUT_OF_MEMORY, out);
         budget.spend(REFUSAL_RECEIPT_BYTES);
         self.record_operation(request.after, now);
         self.counts.operations += u64::from(run.count);
         if !planted("keep no receipt of a token's OOM") {
-            self.keep_receipt(&claim, &out[start..]);
+            self.keep_receipt(claim, &out[start..]);
         }
         self.ran()
     }

@@ -103,7 +103,7 @@ impl Shard {
         &mut self,
         StepContext { now, budget, .. }: &mut StepContext,
         (request, claim): (&Request, &Claim),
-        run: &Run,
+        (chain, run): (Chain, &Run),
         outcome: Outcome,
         out: &mut Vec<u8>,
     ) -> Outcome {
@@ -112,12 +112,28 @@ impl Shard {
             self.not_run(now.time, Some(*claim), outcome)
         } else if planted("chains: an OOM leaves no receipt") {
             Outcome::Refused
+        } else if claim.number != ONE_CHAIN_CLAIM && chain.name().is_some() {
+            self.refuse_order(now.time, (request, claim), run, budget, out)
         } else if claim.number != ONE_CHAIN_CLAIM {
             self.refuse_at_limit(now.time, Some(*claim), request, run, budget, out)
         } else if budget.has_reserve() && !lacks_room {
             self.refuse_run(now.time, Some(*claim), RunRefusal::OutOfMemory, out)
         } else {
             outcome
+        }
+    }
+
+    /// Refuses a token's chain, since another attempt at it may have been answered with no receipt.
+    pub fn refuse_closed_chain(
+        &mut self,
+        StepContext { now, budget, .. }: &mut StepContext,
+        (request, claim): (&Request, &Claim),
+        (chain, run): (Chain, &Run),
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        match chain.name() {
+            Some(_) => self.refuse_order(now.time, (request, claim), run, budget, out),
+            None => self.close(now.time, claim, request, run, out),
         }
     }
 
@@ -134,7 +150,7 @@ impl Shard {
         let record = ChainRecord { caller, opened_at: now.wall, commands: chain.as_bytes().into() };
         let notes = self.tail.as_mut().map(|tail| &mut tail.receipts);
         let number = self.receipts.open_chain(claim, record.clone(), version, notes);
-        chain.name().inspect(|&name| self.names.insert(name, number));
+        chain.name().inspect(|&name| self.store.holds().names.insert(name, number));
         (number, record)
     }
 

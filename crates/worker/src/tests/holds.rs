@@ -199,6 +199,19 @@ fn small_additions_cannot_add_up_to_an_overflow_under_a_hold() {
 }
 
 #[test]
+fn nor_can_additions_between_which_the_shard_is_loaded_again() {
+    let mut bank = Bank::new();
+    bank.stall(TRADE);
+    for _ in 0..8 {
+        bank.call(&format!("incrby a {}", (1u64 << 60) - 1));
+        bank.shard(LAST).restore_holds();
+    }
+    assert!(bank.call("incrby a 1000000000").is_some());
+    bank.pass_ms(5);
+    assert_whole(bank.closed.pop());
+}
+
+#[test]
 fn chains_share_a_purse_but_not_with_one_that_would_spoil_it_and_that_one_does_not_starve() {
     let mut bank = Bank::new();
     bank.stall("debit b 30;incr c;incr a");

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use tidemark_client_core::{Answer, Call, Failure, Mode};
 use tidemark_command::annex::Annex;
+use tidemark_command::popped::Popped;
 use tidemark_command::reply::{Item, Reader};
-use tidemark_command::{Command, Route};
+use tidemark_command::{Command, Database, Route};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{RanAt, Session, ShardId, Time, Version, WorldLine};
 use tidemark_proto::{Intent, Pinned, WaiterId};
@@ -60,6 +61,18 @@ impl Ran {
     }
 }
 
+/// How far a pop has got in being [claimed](put_back).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Claim {
+    NotNeeded,
+    Due,
+    Sent,
+    Won,
+    /// The shard has put the elements back.
+    Lost,
+    Failed,
+}
+
 /// A request without a token, from when it is sent until nobody needs its result.
 pub struct Fetch {
     pub waiter: WaiterId,
@@ -68,11 +81,39 @@ pub struct Fetch {
     pub outcome: Option<Box<(Session, Result<Answer, Failure>)>>,
     /// When the latest wait for its commit ends.
     watched_until: Time,
+    pub claim: Claim,
 }
 
 impl Fetch {
     pub fn new(waiter: WaiterId, shard: ShardId, reserved_bytes: usize) -> Fetch {
-        Fetch { waiter, shard, reserved_bytes, outcome: None, watched_until: Time(0) }
+        Fetch {
+            waiter,
+            shard,
+            reserved_bytes,
+            outcome: None,
+            watched_until: Time(0),
+            claim: Claim::NotNeeded,
+        }
+    }
+
+    /// Call it once the pop is committed. It is no use sooner, since the reply could not follow at once.
+    fn send_claim(&mut self, turn: &mut Turn, database: Database) {
+        let command = self.reply().and_then(|reply| Popped::decode(reply)?.claim(database));
+        self.claim = command.zip(self.ran()).map_or(Claim::NotNeeded, |(command, pop)| {
+            put_back::send_after(turn, pop, self, &command, None);
+            Claim::Sent
+        });
+    }
+
+    fn complete(&mut self, session: Session, result: Result<Answer, Failure>) {
+        if self.claim != Claim::Sent {
+            return self.outcome = Some(Box::new((session, result)));
+        }
+        self.claim = match result.as_ref().map(|answer| Reader::new(&answer.replies).next()) {
+            Ok(Ok(Item::Int(1))) => Claim::Won,
+            Ok(Ok(Item::Int(0))) => Claim::Lost,
+            _ => Claim::Failed,
+        };
     }
 
     pub fn reply(&self) -> Option<&[u8]> {
@@ -170,10 +211,6 @@ impl Conversation {
             self.blocked.as_deref().expect("the caller checked");
         let mut command = Vec::new();
         let route = encode(&mut command, self.database, args)?.route()?;
-        if put_back::is_pop(&command) {
-            Annex::attach_pop_note(&mut command, &[]);
-        }
-        let commands = [head.to_bytes(), command].concat();
         if let Some(refusal) = self.refusal_if_halted(turn) {
             return Err(self.of_attempt(refusal, is_write).into());
         }
@@ -198,7 +235,13 @@ impl Conversation {
             Port::Session => self.session.clone().expect("nothing else is unanswered"),
             Port::Fast | Port::Durable => session_after(worldline, None, turn.now.time),
         };
-        let is_durable = self.port == Port::Durable;
+        let (is_durable, is_pop) = (self.port == Port::Durable, put_back::is_pop(&command));
+        let is_withheld = is_durable || (self.port == Port::Session && self.client.may_resend());
+        if is_pop {
+            let note = worldline.0.to_le_bytes();
+            Annex::attach_pop_note(&mut command, if is_withheld { &note } else { &[] });
+        }
+        let commands = [head.to_bytes(), command].concat();
         let call = Call {
             shard,
             commands: &commands,
@@ -209,13 +252,14 @@ impl Conversation {
         };
         let tag = turn.tag(Purpose::Fetch(head.waiter));
         turn.core.submit_within(turn.now, session, call, grant.limit, tag);
-        if is_durable || (self.port == Port::Session && self.client.may_resend()) {
+        if is_withheld {
             turn.core.note_withheld();
         }
         if is_durable && is_write {
             turn.core.expect_wait(shard);
         }
-        let fetch = Fetch::new(head.waiter, shard, grant.reserved_bytes);
+        let claim = if is_pop && is_withheld { Claim::Due } else { Claim::NotNeeded };
+        let fetch = Fetch { claim, ..Fetch::new(head.waiter, shard, grant.reserved_bytes) };
         self.blocked.as_mut().expect("it is still there").state = State::Fetching(fetch);
         Ok(Step::Taken)
     }
@@ -245,7 +289,7 @@ impl Conversation {
             Some(State::Fetching(fetch)) if fetch.waiter == waiter => fetch,
             _ => self.leftovers.fetch_of(waiter),
         };
-        fetch.outcome = Some(Box::new((session, result)));
+        fetch.complete(session, result);
     }
 
     /// Answers the command if its fetch allows that, or its time is up.
@@ -264,6 +308,21 @@ impl Conversation {
             Some(_) if awaits_commit => fetch.await_commit(turn, &mut self.leftovers.watches),
             Some(_) => Fate::Committed,
         };
+        if fate == Fate::Committed && fetch.claim == Claim::Due {
+            fetch.send_claim(turn, self.database);
+        }
+        if fetch.claim == Claim::Lost {
+            // A rollback may undo what the shard did, so this puts it back too, under another id.
+            let waiter = turn.core.add_waiter(turn.id.0);
+            turn.core.remove_waiter(waiter);
+            let lost = Fetch { waiter, outcome: fetch.outcome.take(), ..*fetch };
+            self.leftovers.add(turn, self.database, blocked.command.clone(), lost);
+            blocked.fetch_again(now);
+            return Progress::NeedsTurn;
+        }
+        let is_late = is_late || fetch.claim == Claim::Failed;
+        let fate =
+            if matches!(fetch.claim, Claim::Sent | Claim::Failed) { Fate::Open } else { fate };
         if fate == Fate::Committed && put_back::is_pop(&blocked.command) {
             self.leftovers.note_delivery(turn, self.database, fetch);
         }

@@ -7,16 +7,19 @@
 //! It carries a note that came with the pop's reply. By that, the shard drops what others would have
 //! removed meanwhile, and restores the elements' order and their key's deadline. If the client does get
 //! the reply, the note goes back by itself, so that the shard can forget the pop.
+//!
+//! A gateway may die while a reply waits for its commit. So such a pop leaves the push with its shard too, which
+//! runs it unless the gateway *claims* the pop soon after the commit. The reply leaves only if the claim wins.
 
 use std::time::Duration;
 
 use tidemark_client_core::{Call, Failure, Mode};
-use tidemark_command::annex::Annex;
-use tidemark_command::{Command, Database, Keys, Reply, encode_command};
+use tidemark_command::popped::{Origin, Popped};
+use tidemark_command::{Command, Database, Keys};
 use tidemark_dpr::Time;
 use tidemark_proto::WaiterId;
 
-use super::fetch::{Fate, Fetch, Ran};
+use super::fetch::{Claim, Fate, Fetch, Ran};
 use crate::thread::{Purpose, Turn};
 
 /// How often a shard that lacks memory is offered the elements.
@@ -60,7 +63,10 @@ impl Leftovers {
 
     /// Tells the shard that this fetch's reply has gone to the client. Nothing depends on the answer.
     pub(super) fn note_delivery(&mut self, turn: &mut Turn, database: Database, fetch: &Fetch) {
-        let Some(command) = fetch.reply().and_then(|it| delivery_of(database, it)) else { return };
+        let Some(command) = fetch.reply().and_then(|it| Popped::decode(it)?.delivery(database))
+        else {
+            return;
+        };
         let Some(pop) = fetch.ran() else { return };
         let deadline = turn.now.time + turn.config.op_timeout;
         let fetch = send_after(turn, pop, fetch, &command, Some(deadline));
@@ -95,7 +101,10 @@ impl Leftovers {
 impl Leftover {
     /// Returns whether there is more to do.
     fn advance(&mut self, turn: &mut Turn, watches: &mut usize) -> bool {
-        let Some((_, result)) = self.fetch.outcome.as_deref() else { return true };
+        let is_answered = self.fetch.claim != Claim::Sent;
+        let Some((_, result)) = self.fetch.outcome.as_deref().filter(|_| is_answered) else {
+            return true;
+        };
         match (self.pop, result) {
             (None, Ok(answer)) if self.fetch.has_found() && is_pop(&self.command) => {
                 let Some(push) = push_for(self.database, &self.command, &answer.replies) else {
@@ -128,7 +137,7 @@ impl Leftover {
 }
 
 /// Sends a command that survives only if the pop does, and returns the fetch that awaits its reply.
-fn send_after(
+pub(super) fn send_after(
     turn: &mut Turn,
     pop: Ran,
     last: &Fetch,
@@ -154,51 +163,5 @@ pub fn is_pop(command: &[u8]) -> bool {
 
 /// The command that undoes a pop which gave this reply.
 fn push_for(database: Database, pop: &[u8], reply: &[u8]) -> Option<Vec<u8>> {
-    let (pop, mut words) = (Command::parse(pop).ok()?.0, Vec::new());
-    let (reply, note) = Reply::decode(reply).ok()?;
-    flatten(reply, &mut words);
-    let (key, taken) = words.split_first()?;
-    let end = pop.args().nth(2 + pop.keys().count());
-    let mut args: Vec<&[u8]> = match pop.spec().name {
-        "blpop" => vec![b"lpush", key],
-        "blmpop" if end?.eq_ignore_ascii_case(b"left") => vec![b"lpush", key],
-        "brpop" | "blmpop" => vec![b"rpush", key],
-        // A member that has been added again keeps its newer score.
-        _ => vec![b"zadd", key, b"nx"],
-    };
-    // That also puts each score before its member.
-    args.extend(taken.iter().rev().map(Vec::as_slice));
-    let mut push = Vec::new();
-    database.write_prefix(&mut push);
-    encode_command(&mut push, &args);
-    if let Ok((Reply::Bulk(note), _)) = Reply::decode(note) {
-        Annex::attach_pop_note(&mut push, &note);
-    }
-    Some(push)
-}
-
-/// The command which says that this reply of a pop was delivered. `None` if it has no note.
-fn delivery_of(database: Database, reply: &[u8]) -> Option<Vec<u8>> {
-    let (Reply::Array(parts), note) = Reply::decode(reply).ok()? else { return None };
-    let (Reply::Bulk(key), (Reply::Bulk(note), _)) = (parts.first()?, Reply::decode(note).ok()?)
-    else {
-        return None;
-    };
-    let mut command = Vec::new();
-    database.write_prefix(&mut command);
-    encode_command(&mut command, &[b"lpop", key.as_slice(), b"0"]);
-    Annex::attach_delivered_note(&mut command, &note);
-    Some(command)
-}
-
-fn flatten(reply: Reply, words: &mut Vec<Vec<u8>>) {
-    match reply {
-        Reply::Bulk(word) => words.push(word),
-        Reply::Double(score) => words.push(format!("{score:e}").into_bytes()),
-        Reply::Array(all) => all.into_iter().for_each(|it| flatten(it, words)),
-        Reply::Pairs(all) => {
-            all.into_iter().flat_map(<[Reply; 2]>::from).for_each(|it| flatten(it, words));
-        }
-        _ => {}
-    }
+    Some(Popped::decode(reply)?.push(database, Origin::of(Command::parse(pop).ok()?.0)))
 }
