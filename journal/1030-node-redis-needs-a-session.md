@@ -14,7 +14,10 @@ We had disconnected them, which needed a trial of each library, lost a `SELECT` 
 
 **GLIDE was left as it is.** Its calls that are not awaited have no order to keep, and a batch fails whole.
 
-**Cost.** Default node-redis must use the durable port. After `SESSION BEGIN` the gateway must take its word that the timeout is off, so the refusal says so.
+**Cost.** Default node-redis must use the durable port.
+
+**Programs that follow the old manual** send `SESSION BEGIN`, and keep the timeout. New settings alone left those as wrong as before. But what makes a call wait is nearly always the gateway, which read only 64 KiB ahead.
+So it now reads node-redis ahead as it does redis-py, and refuses the excess. That halts the session before any call is 5 s old, so what survives is a prefix. A loader that has turned its timeout off must say so by its name.
 
 ## Tests that changed
 

@@ -12,6 +12,7 @@ import threading
 import time
 import tracemalloc
 import unittest
+import urllib.parse
 from pathlib import Path
 from unittest import mock
 
@@ -308,6 +309,36 @@ class Python(unittest.TestCase):
         async def play():
             async with tidemark.asyncio.Client(*self.cluster.urls, socket_timeout=None) as client:
                 with paused(self.cluster.pid("gateway", 0)):
+                    for _ in range(120):
+                        with contextlib.suppress(asyncio.TimeoutError):
+                            return await asyncio.wait_for(client.session(), 0.25)
+
+        self.assertIsNotNone(asyncio.run(play()))
+
+    def test_so_is_one_that_answers_ping_but_is_cut_off_from_its_cluster(self):
+        real = urllib.parse.urlparse(self.cluster.urls[0])
+
+        async def cut_off(near, to_near):
+            far, to_far = await asyncio.open_connection(real.hostname, real.port)
+
+            async def pass_replies():
+                while data := await far.read(1 << 16):
+                    to_near.write(data)
+
+            with contextlib.closing(to_near), contextlib.closing(to_far):
+                replies = asyncio.create_task(pass_replies())
+                while data := await near.read(1 << 16):
+                    if b"DOWN" in data:
+                        to_near.write(b"-TRYAGAIN this gateway cannot learn the cluster's state just now\r\n")
+                    elif b"SESSION" not in data:
+                        to_far.write(data)
+                replies.cancel()
+
+        async def play():
+            server = await asyncio.start_server(cut_off, "127.0.0.1", 0)
+            url = f"redis://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            with contextlib.closing(server):
+                async with tidemark.asyncio.Client(url, self.cluster.urls[1], socket_timeout=None) as client:
                     for _ in range(120):
                         with contextlib.suppress(asyncio.TimeoutError):
                             return await asyncio.wait_for(client.session(), 0.25)

@@ -28,6 +28,7 @@ _IMMUTABLE = frozenset([str, bytes, int, float])
 # A machine that has lost power breaks no connection. So a server that has owed a reply for this long
 # is sent a PING on another connection, and is silent if that is not answered in time either.
 SUSPECT_AFTER_S, ASIDE_TIMEOUT_S = 0.25, 1.0
+PING = b"*1\r\n$4\r\nPING\r\n"
 
 # A gateway, by its number, or a worker.
 Server = int | Worker
@@ -53,7 +54,7 @@ class Request(NamedTuple):
     blocks_s: float = 0.0
 
 
-def aside(server: Server, packed: bytes = b"*1\r\n$4\r\nPING\r\n") -> Request:
+def aside(server: Server, packed: bytes = PING) -> Request:
     return Request(server, packed, may_wait=False, timeout_s=ASIDE_TIMEOUT_S, is_aside=True)
 
 

@@ -13,7 +13,8 @@ from typing import Any
 
 import redis
 
-from ._gateways import SUSPECT_AFTER_S, Gateways, NoAnswer, NotSent, Request, Server, aside, failure
+from ._gateways import PING, SUSPECT_AFTER_S, Gateways, NoAnswer, NotSent, Request, Server, aside, failure
+from ._refusals import code_of
 from ._replies import Replies
 
 # Replies come in order, so new requests avoid a connection whose oldest has waited this long.
@@ -23,6 +24,8 @@ MAX_CONNECTIONS = 16
 # Workers are many, and are sent no command that waits.
 MAX_WORKER_CONNECTIONS = 4
 READ_BYTES = 64 << 10
+# A server that is cut off from its cluster answers PING, but gives this TRYAGAIN.
+NEEDS_CLUSTER = b"*2\r\n$8\r\nTIDEMARK\r\n$4\r\nDOWN\r\n"
 
 
 class Pipeline:
@@ -146,19 +149,20 @@ class Pipelines:
     def __init__(self, gateways: Gateways):
         self._gateways = gateways
         self._groups: dict[tuple[Server, bool, bool, bool, bool], list[Pipeline]] = {}
-        self._pongs: dict[Server, asyncio.Future[Any]] = {}
+        self._pongs: dict[tuple[Server, bytes], asyncio.Future[Any]] = {}
 
-    def _ping(self, server: Server) -> asyncio.Future[Any]:
+    def _ping(self, server: Server, packed: bytes = PING) -> asyncio.Future[Any]:
         """One at a time."""
-        if server not in self._pongs or self._pongs[server].done():
-            self._pongs[server] = self.send(aside(server))
-        return self._pongs[server]
+        key = server, packed
+        if key not in self._pongs or self._pongs[key].done():
+            self._pongs[key] = self.send(aside(server, packed))
+        return self._pongs[key]
 
     def suspect(self, server: Server) -> None:
-        """Leaves a server if it is silent. Callers that all give up before a PING does would never learn that."""
+        """Leaves a server that is silent, or cut off from its cluster. Callers that all give up first would never learn that."""
 
         def judge(pong: asyncio.Future[Any]) -> None:
-            if not isinstance(pong.result(), (NotSent, NoAnswer)):
+            if not isinstance(pong.result(), (NotSent, NoAnswer)) and code_of(pong.result()) != "TRYAGAIN":
                 return
             if isinstance(server, int):
                 self._gateways.pass_over(server)
@@ -167,7 +171,7 @@ class Pipelines:
 
         def ask() -> None:
             if not self._gateways.is_closed:
-                self._ping(server).add_done_callback(judge)
+                self._ping(server, NEEDS_CLUSTER).add_done_callback(judge)
 
         # Not at once, since a loop that is ending cancels its tasks, and must be given no new one.
         asyncio.get_running_loop().call_later(SUSPECT_AFTER_S, ask)

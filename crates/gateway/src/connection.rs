@@ -322,7 +322,7 @@ impl Connection {
     fn review_pace(&mut self, turn: &Turn) -> bool {
         let (client, is_paced) = (&self.conversation.client, self.is_paced(turn));
         let is_slowed = is_paced && !self.is_starved;
-        self.flow.wants_to_read_far = is_slowed && client.repeats_slow_writes();
+        self.flow.wants_to_read_far = is_slowed && client.gives_up_slow_writes();
         self.flow.is_slowed_writer = is_slowed
             && self.flow.is_heavy(self.input.bytes().len())
             && client.has_written_without_token();
@@ -343,11 +343,11 @@ impl Connection {
         turn.share.is_some() && client.may_resend() && !client.library().is_go_redis
     }
 
-    /// Its library would send a pipeline again that it could not write in time, and the pipeline runs
+    /// Its library would give up a pipeline that it could not write in time, and the pipeline runs
     /// only as fast as it commits.
     #[inline]
     fn must_be_read(&self) -> bool {
-        self.conversation.client.repeats_slow_writes() && self.conversation.port() != Port::Fast
+        self.conversation.client.gives_up_slow_writes() && self.conversation.port() != Port::Fast
     }
 
     #[inline]

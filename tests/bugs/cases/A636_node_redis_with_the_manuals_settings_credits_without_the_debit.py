@@ -4,16 +4,15 @@ Promise: P8, P72. In one session, a credit does not outlive its debit, and the s
 Trigger: a program calls each debit and its credit together, faster than one session can run them. node-redis 6 drops each call that it
 could not write within 5 s, and goes on with the next.
 
-It takes the settings from clients/stock/README.md. --control gives them `commandOptions: { timeout: undefined }`.
+It has the settings that the manual of 0.4.0 gave. --control turns that timeout off.
 """
 
 import json
 import os
-import re
 import subprocess
 from pathlib import Path
 
-from rig.case import CONTROL, PROJECT, TMP, finish, need
+from rig.case import CONTROL, TMP, finish, need
 from rig.client import PORT, address, settled
 from rig.cluster import start_fleet
 from rig.slots import key_on
@@ -32,14 +31,22 @@ for (let trade = 0; trade < 70_000 && !orphans.length; trade++) {
   if (trade % 100 == 0) await new Promise(done => setTimeout(done, 10));
 }
 while (open) await new Promise(done => setTimeout(done, 50));
-await client.sendCommand(["SESSION", "WAIT", "3000"]);
+await client.sendCommand(["SESSION", "WAIT", "3000"]).catch(() => {});
 console.log(JSON.stringify([orphans, dropped]));
 process.exit();
 """
-page = Path(PROJECT, "clients/stock/README.md").read_text()
-settings = re.search(r"### node-redis\n\n```js\n(.*?)```", page, re.DOTALL)[1]
+settings = """
+import { createClient } from "redis";
+
+async function connect(host, port) {
+  const client = createClient({ socket: { host, port, reconnectStrategy: false } });
+  await client.connect();
+  await client.sendCommand(["SESSION", "BEGIN"]);
+  return client;
+}
+"""
 if CONTROL:
-    settings = settings.replace("createClient({", "createClient({ commandOptions: { timeout: undefined },")
+    settings = settings.replace("createClient({", 'createClient({ commandOptions: { timeout: undefined }, name: "no-resend",')
 os.symlink(os.environ["NODE_PATH"], f"{TMP}/node_modules")
 Path(TMP, "trades.mjs").write_text(settings + PROGRAM)
 fleet = start_fleet(3, 6)

@@ -15,6 +15,8 @@ pub struct Library {
     pub waits_without_limit: bool,
     /// It may have one timeout for writing a whole pipeline.
     pub times_whole_write: bool,
+    /// It drops each call that it could not write within 5 s, and sends the next.
+    pub drops_slow_calls: bool,
     /// It repeats commands in ways that the others do not. `conversation/deadlines.rs` has the rules.
     pub is_go_redis: bool,
     /// On invalid RESP it fails what it has sent, repeats nothing, and takes a new connection. That ends
@@ -41,6 +43,7 @@ const OTHER: Library = Library {
     keeps_replies: false,
     waits_without_limit: false,
     times_whole_write: false,
+    drops_slow_calls: false,
     is_go_redis: false,
     leaves_on_invalid_reply: false,
     is_steady: false,
@@ -68,10 +71,15 @@ const GO_REDIS: Library = Library {
     ..OTHER
 };
 
-const NODE_REDIS: Library =
-    Library { leaves_gaps: true, keeps_replies: true, waits_without_limit: true, ..OTHER };
+const NODE_REDIS: Library = Library {
+    leaves_gaps: true,
+    keeps_replies: true,
+    waits_without_limit: true,
+    drops_slow_calls: true,
+    ..OTHER
+};
 
-const IOREDIS: Library = Library { picks_at_random: true, ..NODE_REDIS };
+const IOREDIS: Library = Library { picks_at_random: true, drops_slow_calls: false, ..NODE_REDIS };
 
 const GLIDE: Library = Library {
     picks_at_random: true,

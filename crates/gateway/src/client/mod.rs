@@ -44,7 +44,7 @@ pub struct Client {
     /// It has named a library, or has sent more than the commands that set up a connection.
     has_opened: bool,
     has_begun_session: bool,
-    /// Its `CLIENT SETNAME` says that it never gives up a write to send it again.
+    /// Its `CLIENT SETNAME` says that it never gives up a write to drop it or send it again.
     is_named_no_resend: bool,
     has_spoken: bool,
     has_written_without_token: bool,
@@ -83,10 +83,13 @@ impl Client {
         self.is_named_no_resend = name.is_some_and(|it| it.starts_with(NO_RESEND));
     }
 
-    /// Whether it would send a whole pipeline again that it could not write in time.
+    /// Whether harm comes of keeping it from writing for long. It would send a whole pipeline again, or
+    /// leave a gap in its session. A refusal does neither.
     #[inline]
-    pub fn repeats_slow_writes(&self) -> bool {
-        self.library.times_whole_write && !self.is_named_no_resend
+    pub fn gives_up_slow_writes(&self) -> bool {
+        let Library { times_whole_write, drops_slow_calls, .. } = self.library;
+        let does = if self.has_begun_session { drops_slow_calls } else { times_whole_write };
+        does && !self.is_named_no_resend
     }
 
     /// It denies that it [`may_resend`](Self::may_resend).

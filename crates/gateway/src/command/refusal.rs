@@ -40,7 +40,7 @@ impl Halt {
     }
 }
 
-const EXCESS: &str = "this pipeline cannot run before your library would send it all again; send shorter \
+const EXCESS: &str = "this pipeline cannot run before your library would give up writing it; send shorter \
     ones, or turn off its timeout or retries and give the client a name that begins with no-resend";
 
 /// Why a command has no result. It is displayed as the error that the client gets.

@@ -69,7 +69,7 @@ pub struct StallCauses {
     pub has_timed_out: bool,
     /// Its client may send them all again if it cannot soon finish writing them.
     pub may_resend: bool,
-    /// It is known to.
+    /// It is known to, or to drop those that it cannot write.
     pub must_be_read: bool,
 }
 
@@ -117,7 +117,8 @@ impl Intake {
         self.progress.take_if(|(_, started)| *started >= PROGRESS_BYTES);
         let is_slow = now >= self.progress.get_or_insert((now, 0)).0 + STALL;
         self.slowed_at = self.slowed_at.or((unread >= self.usual_bytes()).then_some(now));
-        self.may_give_up |= why.may_resend && self.slowed_at.is_some_and(|at| now >= at + STALL);
+        self.may_give_up |= (why.may_resend || why.must_be_read)
+            && self.slowed_at.is_some_and(|at| now >= at + STALL);
         self.has_stalled |= is_slow || why.is_backlogged || why.is_blocked;
         self.reads_far_ahead = (self.has_stalled && turn.holdings.admits_read_ahead())
             || (self.reads_early() && turn.holdings.admits_early_input());

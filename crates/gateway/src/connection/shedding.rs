@@ -30,7 +30,8 @@ impl Connection {
         };
         let may_wait = kept_bytes >= MAX_READ_AHEAD_BYTES
             && !why.is_backlogged
-            && !self.conversation.client.repeats_slow_writes();
+            && !why.must_be_read
+            && !self.conversation.client.library().times_whole_write;
         while self.input.bytes().len() > kept_bytes {
             if let Some(due) = self.deadlines.next().filter(|&due| may_wait && turn.now.time < due)
             {
@@ -47,7 +48,7 @@ impl Connection {
     fn may_repeat_pipeline(&self, turn: &Turn) -> bool {
         let client = &self.conversation.client;
         let is_one_of_many = self.is_paced(turn) && client.pipeline_bytes() < SOCKET_BYTES;
-        self.must_be_read() || (client.repeats_slow_writes() && !is_one_of_many)
+        self.must_be_read() || (client.gives_up_slow_writes() && !is_one_of_many)
     }
 
     /// Whether the next command is large, and may still wait for room. If its time is up, it is shed.

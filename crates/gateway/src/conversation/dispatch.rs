@@ -187,7 +187,7 @@ impl Conversation {
         self.transaction.iter_mut().for_each(|transaction| transaction.shed());
         let cause = if self.stopping.is_some() {
             Refusal::Stopping
-        } else if self.client.repeats_slow_writes() && !self.has_timed_out(turn) {
+        } else if self.client.gives_up_slow_writes() && !self.has_timed_out(turn) {
             Refusal::Excess
         } else {
             Refusal::NoRoom

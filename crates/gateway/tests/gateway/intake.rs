@@ -372,6 +372,22 @@ fn a_library_that_would_send_a_pipeline_again_has_its_excess_refused() {
 }
 
 #[test]
+fn a_session_of_node_redis_is_halted_before_it_would_drop_a_call() {
+    const SETS: usize = 20_000;
+    let mut rig = Rig::new();
+    let id = rig.connect_stock(Port::Session);
+    rig.say(id, "SESSION BEGIN");
+    assert_eq!(write_until_the_timeout(&mut rig, id, "node-redis", SETS), SETS);
+    let mut heard = Vec::new();
+    while heard.len() < SETS {
+        step(&mut rig);
+        heard.extend(rig.read(id));
+    }
+    assert_eq!(count(&heard[..rig.ran], ":1"), rig.ran);
+    assert_eq!(count(&heard, "-HALTED"), SETS - rig.ran - 1);
+}
+
+#[test]
 fn such_a_library_is_only_slowed_if_its_name_says_that_it_does_not_resend() {
     const SETS: usize = 20_000;
     let mut rig = Rig::new();
