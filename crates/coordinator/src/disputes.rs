@@ -5,7 +5,8 @@
 //! knew to be [`Announced`], and each node shows its own as it joins. If the record that is led or
 //! claimed lacks that commit, there is a *dispute*:
 //!
-//! - The node is not admitted, so its record and logs stay as they are. A leader steps down.
+//! - The node is not admitted, so its record and logs stay as they are. A leader has every node note the
+//!   commit, and steps down.
 //! - No record is claimed that lacks a commit which the store or a node shows.
 //! - Every commit that is shown, on either side, is noted on every node. A note only grows, and each of
 //!   its commits counts as if its disk were still there.
@@ -23,8 +24,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use tidemark_dpr::NodeId;
 use tidemark_dpr::probe::planted;
-use tidemark_proto::{Announced, EraId, Point, View};
+use tidemark_proto::{Announced, EraId, Holder, Point, View};
 
+use crate::Contents;
+use crate::record::{Record, commit_ahead};
 use crate::rewind::Rewound;
 
 /// A disk of a history that was given up before so many others is asked about again.
@@ -87,6 +90,24 @@ pub(super) fn lacks(view: &View, rewound: Option<&Rewound>, commit: &Announced) 
         && (view.eras.lack(commit.point) || commit.point.progress > view.point().progress)
         && !rewound.is_some_and(|it| it.gave_up(commit))
         && !planted("later commits are no evidence")
+}
+
+/// The commits that a store shows: the last in its `record`, any that it left to the witnesses, and any that it has
+/// noted for a node. None is among them that an operator has given up.
+pub(super) fn shown_by(record: &Record, contents: &Contents) -> Vec<(Holder, Announced)> {
+    let ahead = commit_ahead(contents).filter(|_| !planted("the store's note is no evidence"));
+    let own = record
+        .marking
+        .announced
+        .into_iter()
+        .chain(ahead.filter(|it| !record.disputes.is_given_up(it)));
+    let of_nodes = record.disputes.open.iter().map(|(&node, &it)| (Holder::Node(node), it));
+    own.map(|it| (Holder::Store, it)).chain(of_nodes).collect()
+}
+
+/// They are, unless the simulator has planted a bug.
+pub(super) fn are_noted_on_nodes() -> bool {
+    !(planted("a dispute is kept only in the store") || planted("a dispute is kept only in memory"))
 }
 
 /// For an operator.

@@ -26,8 +26,9 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_proto::{Revision, Term};
+use tidemark_proto::{DisputeNote, Revision, Term};
 
+use super::disputes::shown_by;
 use super::record::Record;
 use super::store::log_store_written_again;
 use super::witnesses::ENOUGH_WITNESSES;
@@ -52,7 +53,8 @@ pub(super) enum Next {
     LeadOn,
     /// Its record is being written to the real store at this revision, so it goes on from there.
     SkipTo(Revision),
-    StepDown,
+    /// With the commits that the real store shows, if it is of another history.
+    StepDown(DisputeNote),
 }
 
 #[derive(Default)]
@@ -430,9 +432,11 @@ impl Fallback {
         match (reply, self.memory.as_mut().filter(|_| is_probe)) {
             (StoreReply::Failed(reason), _) => self.note_failure(now, &reason),
             (StoreReply::Contents(found), Some(memory)) => {
-                if found.revision != Revision::default() && !may_replace(&found, memory) {
+                if found.revision != Revision::default()
+                    && let Err(note) = check_replacing(&found, memory)
+                {
                     reached("coordinator: finds a record in its store that it must not replace");
-                    return Next::StepDown;
+                    return Next::StepDown(note);
                 }
                 if found.revision < self.contents.revision {
                     log_store_written_again();
@@ -455,13 +459,20 @@ impl Fallback {
 }
 
 /// Whether the leader's record, in `memory`, may take the place of the one `found` in the real store.
-fn may_replace(found: &Contents, memory: &Contents) -> bool {
-    let (Ok(found), Ok(own)) = (Record::decode(found), Record::decode(memory)) else {
-        return false;
+fn check_replacing(store: &Contents, memory: &Contents) -> Result<(), DisputeNote> {
+    let mut note = DisputeNote::default();
+    let (Ok(found), Ok(own)) = (Record::decode(store), Record::decode(memory)) else {
+        return Err(note);
     };
-    let mut commits = found.marking.announced.iter().chain(found.disputes.open.values());
-    if found.view.cluster != own.view.cluster || commits.any(|it| own.lacks(it)) {
-        return false;
+    let shown = shown_by(&found, store);
+    if found.view.cluster != own.view.cluster {
+        return Err(note);
+    } else if shown.iter().any(|(_, it)| own.lacks(it)) {
+        // A successor's record only continues this history.
+        let has_parted = own.marking.announced.is_some_and(|it| found.lacks(&it));
+        let is_successors = found.marking.edition().refutes(&own.marking.edition()) && !has_parted;
+        note.add(shown.into_iter().filter(|_| !is_successors));
+        return Err(note);
     }
     let is_newer = found.marking.edition().refutes(&own.marking.edition());
     // A rewind that nobody has claimed gives way, since writes have been confirmed without it.
@@ -472,7 +483,9 @@ fn may_replace(found: &Contents, memory: &Contents) -> bool {
              record, which lacks nothing; undoing the rewind"
         );
     }
-    !is_newer || is_only_rewound || planted("write over a successor's record")
+    (!is_newer || is_only_rewound || planted("write over a successor's record"))
+        .then_some(())
+        .ok_or(note)
 }
 
 #[cfg(test)]
@@ -490,7 +503,7 @@ mod tests {
         fallback.enter(now);
         assert_eq!(fallback.poll_probe(now), Some(StoreRequest::Read));
         let next = fallback.handle_probe(now, StoreReply::Contents(found.clone()), None);
-        let steps_down = next == Next::StepDown;
+        let steps_down = matches!(next, Next::StepDown(_));
         assert_eq!(fallback.poll_probe(now).is_none(), steps_down);
         !steps_down
     }

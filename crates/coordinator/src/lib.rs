@@ -48,8 +48,9 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::channels::{self, Arrival, Channels};
 use tidemark_proto::{
-    Answer, Class, CoordinatorToNode, CoordinatorToOperator, DiskState, DisputeNote, Event, Frame,
-    Frames, Join, LastReports, Link, Links, Risk, Trust, Verdict, WorkerId,
+    Answer, Ask, Class, CoordinatorToNode, CoordinatorToOperator, DiskState, DisputeNote, Event,
+    Frame, Frames, Holder, Join, LastReports, Link, Links, Risk, Show, Term, Trust, Verdict,
+    WorkerId,
 };
 
 use self::abdications::Abdications;
@@ -74,6 +75,9 @@ pub use self::timing::FALL_BACK_AFTER;
 pub use self::witnesses::MAX_WITNESSES;
 use self::write_failure::WriteFailure;
 
+/// Long enough for a short message to reach the kernel, through any relay.
+const TIME_TO_NOTE: Duration = Duration::from_millis(50);
+
 enum Role {
     Standby(Box<Standby>),
     Leader(Box<Leader>),
@@ -90,6 +94,9 @@ pub struct Coordinator {
     questioned: BTreeSet<Link>,
     /// Those that wait to see whether another run of their node is still going, and since when.
     held_back: BTreeMap<Link, Time>,
+    /// Those that have been sent a dispute's note, and when they are closed.
+    parting: Vec<Link>,
+    part_at: Time,
     /// Those of them that relays carry.
     channels: Channels,
     signs: SignsOfLife,
@@ -134,6 +141,8 @@ impl Coordinator {
             newest_links: BTreeMap::new(),
             questioned: BTreeSet::new(),
             held_back: BTreeMap::new(),
+            parting: Vec::new(),
+            part_at: Time::default(),
             channels: Channels::new(channels::Role::Coordinator),
             signs: SignsOfLife::new(),
             lost_probes: BTreeMap::new(),
@@ -287,6 +296,9 @@ impl Coordinator {
         if self.is_stopping && self.exit_at.is_none() {
             self.review_stop(now.time);
         }
+        if now.time >= self.part_at {
+            std::mem::take(&mut self.parting).into_iter().for_each(|link| self.close(link));
+        }
         self.introduce(now.time);
         self.review_fallback(now.time);
         if self.store_deadline().is_some_and(|deadline| now.time >= deadline) {
@@ -348,7 +360,8 @@ impl Coordinator {
             Role::Standby(standby) => review_at.into_iter().chain([standby.next_deadline()]).min(),
             Role::Leader(leader) => leader.next_deadline(self.must_await_store()),
         };
-        of_role.into_iter().chain(self.store_deadline()).min()
+        let part_at = (!self.parting.is_empty()).then_some(self.part_at);
+        of_role.into_iter().chain(self.store_deadline()).chain(part_at).min()
     }
 
     /// Tells an operator why this standby does not lead.
@@ -458,13 +471,30 @@ impl Coordinator {
         disk: DiskState,
         note: Option<&DisputeNote>,
     ) {
-        self.step_down(
-            now,
-            &format!("node {} has later commits than its own, as after a takeover", worker.node),
-        );
+        let mut note = note.cloned().unwrap_or_default();
+        note.add(disk.announced.map(|it| (Holder::Node(worker.node), it)));
+        let reason =
+            format!("node {} has later commits than its own, as after a takeover", worker.node);
+        self.step_down_over(now, &note, &reason);
         if let Role::Standby(standby) = &mut self.role {
             standby.note_disk(now, worker, disk);
-            note.into_iter().for_each(|it| standby.note_dispute(it));
+        }
+    }
+
+    /// Has every node keep the `note` first, since a standby that is shown none of it would lead on.
+    fn step_down_over(&mut self, now: Time, note: &DisputeNote, reason: &str) {
+        if note.commits().next().is_some() && crate::disputes::are_noted_on_nodes() {
+            let ask = Ask::NoteDispute(Box::new(note.clone()));
+            let show = Show { cluster: self.cluster(), term: Term::default(), round: 0, ask };
+            let workers = self.visitors.iter().filter(|(_, join)| join.is_some());
+            self.links.broadcast(workers.map(|(&link, _)| link), &CoordinatorToNode::Show(show));
+            // Closing a link would drop what it has not sent.
+            self.parting.extend(std::mem::take(&mut self.visitors).into_keys());
+            self.part_at = now + TIME_TO_NOTE;
+        }
+        self.step_down(now, reason);
+        if let Role::Standby(standby) = &mut self.role {
+            standby.note_dispute(note);
         }
     }
 

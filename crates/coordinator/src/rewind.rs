@@ -276,7 +276,12 @@ mod tests {
         assert!(kept.edition.mark.refutes(&rewind.mark()));
 
         let mut note = store.swap_to(&store);
-        record::write_ahead(&mut note, Some(kept.edition));
+        let commit = tidemark_proto::Announced {
+            point: own.view.point(),
+            edition: kept.edition,
+            lineage: 0,
+        };
+        record::write_ahead(&mut note, Some(commit));
         store.call(StoreRequest::Swap(note));
         let mut rewind = Rewind::of(store.clone()).unwrap();
         assert_eq!(rewind.lacks(), Some(kept.edition.mark));

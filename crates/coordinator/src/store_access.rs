@@ -45,8 +45,12 @@ impl Coordinator {
             let slowness = self.store_timing.slowness(now.time);
             match (self.fallback.handle_probe(now.time, reply, slowness), &mut self.role) {
                 (Next::SkipTo(revision), Role::Leader(leader)) => leader.skip_to(revision),
-                (Next::StepDown, _) => {
-                    self.step_down(now.time, "its store has a record that it must not replace");
+                (Next::StepDown(note), _) => {
+                    self.step_down_over(
+                        now.time,
+                        &note,
+                        "its store has a record that it must not replace",
+                    );
                 }
                 _ => {}
             }

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | Of the layout, the world-line or the witnesses | The store, and then the witnesses |
 //! | A commit | Both at once, which saves a sync |
-//! | A commit that is too heavy for etcd | The witnesses, and then only its edition to the store |
+//! | A commit that is too heavy for etcd | The witnesses, and then only a note of it to the store |
 //!
 //! etcd keeps its last 100,000 writes in memory, so each swap earns a few kB of *credit*, and the
 //! commits that wait in the *backlog* are written together once that covers them. Until then the store
@@ -12,10 +12,10 @@
 //! that note, so etcd still shows if every disk has gone back. The note must follow the witnesses, or
 //! a blackout could leave one that no disk can meet. `models/lagging_store.py` searches these rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_proto::Edition;
+use tidemark_proto::{Announced, Edition};
 
 use crate::{Swap, record};
 
@@ -26,6 +26,8 @@ const MAX_CREDIT_BYTES: usize = 2 << 20;
 pub(super) struct Backlog {
     /// What the store lacks. `None` is a deletion.
     entries: BTreeMap<String, Option<Vec<u8>>>,
+    /// The changes that no swap has carried or noted.
+    unsent: VecDeque<Announced>,
     credit_bytes: usize,
     has_note: bool,
     /// The counts of the newest change, of the newest that a swap has carried or noted, and of the newest that the store knows.
@@ -35,10 +37,11 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    pub fn add(&mut self, edition: Edition, change: Swap) {
+    pub fn add(&mut self, commit: Announced, change: Swap) {
         self.entries.extend(change.deletes.into_iter().map(|name| (name, None)));
         self.entries.extend(change.puts.into_iter().map(|(name, value)| (name, Some(value))));
-        self.newest = edition.mark.count;
+        self.newest = commit.edition.mark.count;
+        self.unsent.push_back(commit);
     }
 
     pub fn is_known(&self, change: Edition) -> bool {
@@ -77,9 +80,11 @@ impl Backlog {
             reached("coordinator: tells its store only that the witnesses are ahead");
             (self.has_note, self.sent) = (true, edition.mark.count);
             if !planted("the store lags with no note") {
-                record::write_ahead(swap, Some(edition));
+                let commit = self.unsent.iter().find(|it| it.edition == edition);
+                record::write_ahead(swap, Some(*commit.expect("it has been added")));
             }
         }
+        self.unsent.retain(|it| it.edition.mark.count > self.sent);
     }
 
     pub fn handle_swapped(&mut self) {

@@ -188,6 +188,12 @@ impl Marks {
         self.handover.is_under_way
     }
 
+    /// The last commit or rollback in the change that is being made under `marking`.
+    pub fn commit_of(&self, cx: &Context, marking: &Marking) -> Announced {
+        let point = cx.view.eras.last_progress(&cx.view.frontier);
+        Announced { point, edition: marking.edition(), lineage: self.lineage }
+    }
+
     fn last_commit(&self, cx: &Context) -> Announced {
         let point = cx.announced.eras.last_progress(&cx.announced.frontier);
         let (edition, lineage) = (self.announced, self.lineage);

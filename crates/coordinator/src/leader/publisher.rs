@@ -366,7 +366,7 @@ impl Publisher {
         record::write(&mut swap, &mut self.deltas, state, leader, &marking, &changes);
         self.save(now, is_resigning, &mut swap);
         record::write_marking(&mut swap, &marking, self.marks.stored());
-        self.backlog.add(marking.edition(), swap.clone());
+        self.backlog.add(self.marks.commit_of(cx, &marking), swap.clone());
         (marking, swap, changes)
     }
 

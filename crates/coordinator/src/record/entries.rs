@@ -380,9 +380,15 @@ pub(crate) fn is_noted_ahead(contents: &Contents, edition: Edition) -> bool {
     ahead(contents).is_ok_and(|noted| noted.is_some_and(|it| !edition.refutes(&it)))
 }
 
-pub(crate) fn write_ahead(swap: &mut Swap, edition: Option<Edition>) {
-    match edition {
-        Some(edition) => swap.puts.push(entry(AHEAD, &edition)),
+/// The same change as a commit. Every later record has it, since most witnesses did. A note of 0.4.0 names none.
+pub(crate) fn commit_ahead(contents: &Contents) -> Option<Announced> {
+    let (edition, point, lineage) = read(contents, AHEAD).ok()?;
+    Some(Announced { point, edition, lineage })
+}
+
+pub(crate) fn write_ahead(swap: &mut Swap, commit: Option<Announced>) {
+    match commit {
+        Some(it) => swap.puts.push(entry(AHEAD, &(it.edition, it.point, it.lineage))),
         None => swap.deletes.push(AHEAD.to_owned()),
     }
 }

@@ -13,7 +13,7 @@ use super::claim::Draft;
 use super::disputes::Objection;
 use super::histories::{check_rewinds, is_here};
 use super::{Standby, Step, WATCH_EVERY};
-use crate::record::{Record, ahead, contents_of};
+use crate::record::{Record, ahead, commit_ahead, contents_of};
 use crate::wrong_disk::two_histories;
 use crate::{Contents, CoordinatorConfig};
 
@@ -144,8 +144,11 @@ impl Standby {
         record.view.settings.lease = lease;
         (record.leader, record.leader_address) = (config.process_id(), config.shared_address());
         record.disputes.settle(&self.judge.stored);
+        let is_given_up = commit_ahead(contents).is_some_and(|it| record.disputes.is_given_up(&it));
         let lacks = ahead(contents).map_err(unusable)?.filter(|it| {
-            it.refutes(&record.marking.edition()) && !planted("a claim ignores the store's note")
+            it.refutes(&record.marking.edition())
+                && !is_given_up
+                && !planted("a claim ignores the store's note")
         });
         record.begin_era(config, now);
         let has_new_key = !record.open_token_key(config, &self.lenders);

@@ -9,7 +9,7 @@ use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{Announced, DiskState, Dispute, Holder, Point, Revision, Risk, WorkerId};
 
 use super::notes::Notes;
-use crate::disputes::{Disputes, describe};
+use crate::disputes::{Disputes, describe, shown_by};
 use crate::record::{Record, is_noted_ahead, may_trail, write_disputes};
 use crate::{Contents, Swap};
 
@@ -128,7 +128,15 @@ impl Judge {
         open.sort_by_key(|(holder, it)| (*holder, it.edition.age_order()));
         open.dedup();
 
-        let of_store = own.marking.announced.filter(|it| newest.lacks(it));
+        // One that it left to the witnesses may only be on its way, unless a record outranks it.
+        let mut in_store = found.map(|it| shown_by(it, contents)).unwrap_or_default();
+        in_store.retain(|(holder, _)| *holder == Holder::Store);
+        let outranked = in_store
+            .iter()
+            .map(|&(_, it)| it)
+            .filter(|it| !it.edition.refutes(&newest.marking.edition()));
+        let of_store =
+            own.marking.announced.into_iter().chain(outranked).find(|it| newest.lacks(it));
         let lacked =
             || open.iter().map(|(_, it)| it).filter(|it| newest.lacks(it)).chain(&of_store);
         let has_parted = lacked().any(|it| !it.edition.refutes(&newest.marking.edition()));
@@ -152,8 +160,7 @@ impl Judge {
             None => lacked().next().map(|_| Objection::Behind(words)),
         };
         if has_parted || may_give_up || of_absent_store.is_some() {
-            let in_store = found.filter(|_| !self.is_without_store);
-            let in_store = in_store.and_then(|it| Some((Holder::Store, it.marking.announced?)));
+            let in_store = in_store.into_iter().filter(|_| !self.is_without_store);
             let shown: Vec<_> = self.on_disks().chain(in_store).chain(open.clone()).collect();
             self.notes.spread(own.view.cluster, shown.into_iter());
         } else {

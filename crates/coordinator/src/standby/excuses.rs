@@ -33,9 +33,10 @@ impl Standby {
         self.excuse = if let Some(Edition { mark, .. }) = lacks {
             format!(
                 "etcd shows that the witnesses accepted change {} (version {}), and none has given \
-                 it: {excuses}. If every disk has gone back to a snapshot, put the newest back, or \
-                 delete the store in etcd to give up what came after the snapshot",
-                mark.count, mark.highest
+                 it: {excuses}. If every disk has gone back to a snapshot, put the newest back{}",
+                mark.count,
+                mark.highest,
+                objection.as_ref().map_or(String::new(), |it| format!(". As it is, {it}"))
             )
         } else if let Some(objection) = objection {
             format!("{objection}. The coordinator waits for witnesses that have them: {excuses}")

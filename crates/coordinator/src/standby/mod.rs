@@ -544,6 +544,14 @@ impl Standby {
                     earlier.unwrap_or_else(|| Claim::new(now, contents, config.settings.copies));
                 claim.is_stale = draft.as_ref().is_some_and(|it| self.has_heard_more(it));
                 claim.set_draft(config, draft);
+                if let Some(Draft { record, lacks: Some(_), .. }) = &claim.draft
+                    && claim.witnesses.have_most_reported(&record.marking)
+                    && let Ok(found) = Record::decode(&claim.found)
+                {
+                    reached("coordinator: finds that the witnesses lack what its store notes");
+                    let shown = crate::disputes::shown_by(&found, &claim.found);
+                    self.judge.notes.spread(record.view.cluster, shown.into_iter());
+                }
                 // A claim that has a term will soon write the commits themselves.
                 self.judge
                     .swap

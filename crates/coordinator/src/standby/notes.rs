@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_dpr::ClusterId;
-use tidemark_dpr::probe::planted;
 use tidemark_proto::{
     Announced, Ask, CoordinatorToNode, DisputeNote, Edition, Holder, Kept, Link, Links, Show, Term,
 };
@@ -44,8 +43,7 @@ impl Notes {
     ) -> bool {
         if held.is_some_and(|it| Some(it.mark.cluster) == self.disputed)
             && !note.is_some_and(|it| it.includes(&self.all))
-            && !planted("a dispute is kept only in the store")
-            && !planted("a dispute is kept only in memory")
+            && crate::disputes::are_noted_on_nodes()
         {
             self.owed.insert(link);
         }

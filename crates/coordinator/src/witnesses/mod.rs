@@ -238,6 +238,11 @@ impl Witnesses {
         }
     }
 
+    pub fn have_most_reported(&self, Marking { witnesses, .. }: &Marking) -> bool {
+        let has_reported = |node: &&NodeId| self.nodes.get(node).is_some_and(Witness::has_reported);
+        2 * witnesses.iter().filter(has_reported).count() > witnesses.len()
+    }
+
     /// Whether a check of the record with this marking has passed. If so, it clears the suspects.
     pub fn check(&mut self, marking: &Marking) -> bool {
         let mut rounds: BTreeSet<u64> = self.peers().filter_map(|it| it.promised_by).collect();

@@ -117,3 +117,36 @@ fn commit_while_the_store_hangs(seed: u64) -> Result<(), String> {
 fn nothing_is_announced_that_only_the_witnesses_know() {
     guards_against("announce before the store knows", commit_while_the_store_hangs);
 }
+
+/// Starts the nodes on disks from before the store's note.
+fn go_back_behind_the_note(world: &mut World) {
+    play_to_path(world, NOTES);
+    let old: Vec<_> = (0..3).map(|host| world.env.machines[host].disk.image()).collect();
+    add_players(world);
+    play(world, 500);
+    restart_on(world, old);
+}
+
+#[test]
+fn a_refusal_that_rests_on_the_stores_note_outlasts_the_store() {
+    guards_against("the store's note is no evidence", |seed| {
+        let world = &mut three_nodes(seed, 0);
+        go_back_behind_the_note(world);
+        assert!(!leads_within(world, 5000));
+        let now = world.env.now;
+        world.env.store.put(now, Default::default());
+        if leads_within(world, 25_000) { Err("it leads from the snapshot".into()) } else { Ok(()) }
+    });
+}
+
+#[test]
+fn an_operator_can_give_up_the_commits_that_only_the_stores_note_shows() {
+    let (is_led, _) = probe::observe(None, || {
+        let world = &mut three_nodes(0, 0);
+        go_back_behind_the_note(world);
+        assert!(!leads_within(world, 5000));
+        world.env.accepting = Some(tidemark_proto::Risk::LostCommits);
+        leads_within(world, 25_000)
+    });
+    assert!(is_led);
+}
