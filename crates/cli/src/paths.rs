@@ -29,6 +29,12 @@ impl TypedValueParser for UrlParser {
 
     fn parse_ref(&self, _: &Command, _: Option<&Arg>, value: &OsStr) -> Result<Url, Error> {
         let parsed = value.to_str().ok_or("it is not UTF-8").and_then(str::parse);
-        parsed.map_err(|why| Error::raw(ErrorKind::InvalidValue, format!("invalid URL: {why}\n")))
+        let checked = parsed.map_err(str::to_owned).and_then(|url| match &url {
+            Url::Directory(path) => {
+                require_local_path(path).map(|()| url.clone()).map_err(|it| it.to_string())
+            }
+            Url::S3 { .. } => Ok(url),
+        });
+        checked.map_err(|why| Error::raw(ErrorKind::InvalidValue, format!("invalid URL: {why}\n")))
     }
 }

@@ -80,7 +80,7 @@ fn no_node_stops_while_another_is_not_ready_but_that_one_may() {
 fn a_node_takes_no_order_without_proof_nor_one_that_it_could_not_start_from() {
     let (fleet, _nodes) = fleet_of_three();
     let (before, address) = (fleet.status(), format!("127.0.0.11:{}", fleet.0.ports.first + 2));
-    for proof in ["", &format!("tidemark-proof: {}\r\n", "0".repeat(64))] {
+    for proof in ["", &format!("tidemark-proof: 0 {}\r\n", "0".repeat(64))] {
         let answer =
             http(&address, &format!("POST /restart HTTP/1.0\r\nHost: localhost\r\n{proof}\r\n"))
                 .unwrap();
@@ -92,6 +92,28 @@ fn a_node_takes_no_order_without_proof_nor_one_that_it_could_not_start_from() {
     let restart = tidemark(["restart", "--config", operators.to_str().unwrap()]);
     let said = Running::spawn(restart).refusal();
     assert!(said.contains("node 1 did not take the order") && said.contains("lease"), "{said}");
+    assert!(before.pids("").into_iter().all(is_alive));
+}
+
+#[test]
+fn no_node_stops_for_a_config_that_the_cluster_or_its_machine_would_refuse() {
+    let (fleet, _nodes) = fleet_of_three();
+    let (before, operators) = (fleet.status(), fleet.0.scratch().join("operator.toml"));
+    fs::copy(fleet.config(), &operators).unwrap();
+    let _squatter = std::net::TcpListener::bind(("127.0.0.11", fleet.0.ports.first + 11)).unwrap();
+    for (old, new, words) in [
+        ("shards = 6", "shards = 12", "made with 6 shards"),
+        ("shards = 6", "shards = 6\ncopies = 1", "2 copies"),
+        ("workers = 1", "workers = 2", "already in use"),
+        ("id = 1\n", "id = 1\ndata_dir = 'data/node-2'\n", "the disk of node 2"),
+        ("shards = 6", "shards = 6\netcd = ['https://127.0.0.1:1']", "needs TLS"),
+    ] {
+        fleet.edit(old, new);
+        let restart = tidemark(["restart", "1", "--config", operators.to_str().unwrap()]);
+        let said = Running::spawn(restart).refusal();
+        assert!(said.contains("did not take the order") && said.contains(words), "{said}");
+        fs::copy(&operators, fleet.config()).unwrap();
+    }
     assert!(before.pids("").into_iter().all(is_alive));
 }
 

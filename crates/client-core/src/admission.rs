@@ -154,6 +154,7 @@ impl<T> Core<T> {
             was_deferred: false,
             was_doubted: false,
             is_behind_name: false,
+            is_withdrawn: false,
             may_be_undone: false,
             is_plain: mode == Mode::Plain,
             on_deferral,

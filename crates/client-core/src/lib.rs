@@ -39,6 +39,7 @@ mod suspensions;
 mod table;
 mod token_age;
 mod waiters;
+mod withdrawal;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;

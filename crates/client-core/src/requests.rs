@@ -70,6 +70,9 @@ impl<T> Core<T> {
             let why = format!("ERR the cluster has no shard {}", run.shard);
             return self.complete(key, Err(Failure::Invalid(why)));
         };
+        if run.is_withdrawn {
+            return self.fail_withdrawn(now, key);
+        }
         if run.chain.is_some_and(|chain| {
             self.attendance.is_too_late_for(now, chain, run.unanswered_in.is_some())
         }) {
@@ -439,7 +442,7 @@ impl<T> Core<T> {
     }
 
     #[inline]
-    fn note_kept(&mut self, now: Time, shard: ShardId, slot: u16) {
+    pub(super) fn note_kept(&mut self, now: Time, shard: ShardId, slot: u16) {
         self.lanes[shard.index()].note_kept(slot);
         self.tidy_at.get_or_insert(now + TIDY_EVERY);
     }
@@ -637,7 +640,7 @@ impl<T> Core<T> {
     }
 
     #[inline(never)]
-    fn complete(&mut self, key: Key, result: Result<Answer, Failure>) {
+    pub(super) fn complete(&mut self, key: Key, result: Result<Answer, Failure>) {
         self.retire(key, result.as_ref().ok().and_then(|answer| answer.at));
         if let Goal::Run(Run { chain: Some(chain), .. }) = self.table[key].goal {
             self.attendance.forget_chain(chain);

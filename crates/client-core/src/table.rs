@@ -75,6 +75,8 @@ pub struct Run {
     pub was_doubted: bool,
     /// While it is parked [`Until::Closed`]: that is another chain, which has its name.
     pub is_behind_name: bool,
+    /// It may still get its reply, but is never sent again.
+    pub is_withdrawn: bool,
     pub on_deferral: OnDeferral,
     /// The low bits of its shard's cut when it first had to wait in its lane.
     pub waits_since: Option<u16>,
@@ -236,6 +238,11 @@ impl<T> Table<T> {
     #[inline(always)]
     pub fn prefetch(&self, key: Key) {
         prefetch(&self.entries[key.index()]);
+    }
+
+    pub fn keys(&self) -> Vec<Key> {
+        let numbers = (1..).zip(&self.entries).filter(|(_, entry)| entry.pending.tag.is_some());
+        numbers.filter_map(|(number, _)| NonZeroU32::new(number)).map(Key).collect()
     }
 
     /// Those of a free entry are empty.

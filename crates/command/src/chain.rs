@@ -6,6 +6,7 @@
 
 mod course;
 mod name;
+mod sealing;
 mod simple;
 
 use serde::{Deserialize, Serialize};

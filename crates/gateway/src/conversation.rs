@@ -64,7 +64,7 @@ use self::cluster::admission::ClusterClient;
 pub use self::direct::{DirectCall, Round};
 use self::dismissal::Handshake;
 pub use self::dispatch::Step;
-use self::monitor::Monitor;
+use self::monitor::{Monitor, QueuedLines};
 use self::pubsub::Subscriber;
 pub use self::runs::Run;
 use self::runs::SentRun;
@@ -134,6 +134,7 @@ pub struct Conversation {
     /// Set while it has subscriptions, or is about to be told that it has none.
     subscriber: Option<Box<Subscriber>>,
     monitor: Option<Box<Monitor>>,
+    queued_lines: Option<Box<QueuedLines>>,
     /// Set from when the gateway begins to stop until this connection is over.
     stopping: Option<Box<Stopping>>,
     /// In a stop: when its plain commands must have ended, even once it takes no more.
@@ -180,6 +181,7 @@ impl Conversation {
             leftovers: Leftovers::default(),
             subscriber: None,
             monitor: None,
+            queued_lines: None,
             stopping: None,
             stop_cutoff: None,
         }

@@ -382,6 +382,12 @@ impl Gateway {
                 }
             }
         }
+        core.withdraw_requests(|tag, request, may_have_run| {
+            let slot = self.slots[tag.connection.0].as_mut();
+            slot.is_some_and(|it| {
+                it.connection.conversation.must_withdraw(tag.purpose, request, may_have_run)
+            })
+        });
     }
 
     fn take_completions(&mut self, now: Now, core: &mut Core<Tag>) {

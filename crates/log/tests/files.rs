@@ -226,7 +226,7 @@ fn the_format_on_disk_does_not_change_by_accident() {
     let bytes: Vec<_> = dir.files().iter().flat_map(|path| fs::read(path).unwrap()).collect();
     assert_eq!(
         (rig.writer.tip().checksum, xxh3_64(&bytes)),
-        (12520952745730581842, 1436458648736575474)
+        (12520952745730581842, 13850943707255142309)
     );
 }
 

@@ -169,8 +169,10 @@ impl Cluster {
             unresolved_coordinator.map_or(Ok(()), Err)?;
         }
         check_reachable(&machines)?;
-        let peer_secret = config.peer_secret_file.as_deref().map(read_secret).transpose()?;
-        let password = config.password_file.as_deref().map(read_password).transpose()?;
+        let peer_secret = config.peer_secret_file.as_deref().map(read_secret).transpose();
+        let peer_secret = peer_secret.map_err(unquoted("peer_secret_file"))?;
+        let password = config.password_file.as_deref().map(read_password).transpose();
+        let password = password.map_err(unquoted("password_file"))?;
         for (id, Machine { listen_ip, .. }) in &machines {
             require(
                 listen_ip.is_loopback() || (peer_secret.is_some() && password.is_some()),
@@ -336,6 +338,17 @@ fn check_reachable(machines: &BTreeMap<NodeId, Machine>) -> Result<(), NodeError
              its name off the line for {ip} in /etc/hosts"
         ),
     )
+}
+
+/// A path that leads to no file may be the secret itself.
+fn unquoted(setting: &str) -> impl FnOnce(NodeError) -> NodeError {
+    move |error| match error {
+        NodeError::File { path, error, .. } if !path.exists() => NodeError::Invalid(format!(
+            "cannot read the file that `{setting}` names: {error}. Give it the path of a file that \
+             holds the secret"
+        )),
+        error => error,
+    }
 }
 
 /// The password in a file, as an editor shows it.

@@ -11,7 +11,7 @@ use tidemark_dpr::{Cut, NodeId};
 use tidemark_gateway::{Ports, WORKER_PORT_SHIFT};
 use tidemark_membership::LARGE_CLUSTER_WORKERS;
 use tidemark_proto::{Settings, Zone, Zones};
-use tidemark_runtime::{TextFile, TlsFiles};
+use tidemark_runtime::TlsFiles;
 
 use super::NodeError;
 use crate::stores::etcd;
@@ -350,43 +350,12 @@ pub(super) fn require(holds: bool, otherwise: impl Into<String>) -> Result<(), N
     if holds { Ok(()) } else { Err(NodeError::Invalid(otherwise.into())) }
 }
 
-/// Refuses a URL. The file system would take `s3://bucket` for a directory named `s3:`.
-pub fn require_local_path(path: &Path) -> Result<(), NodeError> {
-    let is_scheme = |it: &str| {
-        it.starts_with(|c: char| c.is_ascii_alphabetic())
-            && it.chars().all(|c| c.is_ascii_alphanumeric() || "+-.".contains(c))
-    };
-    require(
-        !path.to_string_lossy().split_once("://").is_some_and(|(scheme, _)| is_scheme(scheme)),
-        "URLs are not supported here; give a path on this machine",
-    )
-}
-
 impl Config {
-    pub fn load(path: &Path) -> Result<Config, NodeError> {
-        let text = TextFile::read(path).map_err(NodeError::file("read", path))?;
-        let mut config: Config = toml::from_str(&text)
-            .map_err(|error| NodeError::Invalid(format!("{}: {error}", path.display())))?;
-        let path = std::path::absolute(path).map_err(NodeError::file("find", path))?;
-        // It would otherwise mean the config's own directory.
-        require(
-            config.paths().all(|it| !it.as_os_str().is_empty()),
-            format!("{} has an empty path; fill it in, or leave its line out", path.display()),
-        )?;
-        for setting in config.paths() {
-            require_local_path(setting).map_err(|error| {
-                NodeError::Invalid(format!("{}: {}: {error}", path.display(), setting.display()))
-            })?;
-        }
-        config.anchor_at(path.parent().unwrap_or(&path));
-        Ok(config)
-    }
-
     pub(super) fn anchor_at(&mut self, base: &Path) {
         self.paths().for_each(|path| *path = base.join(&*path).components().collect());
     }
 
-    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+    pub(super) fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let etcd_tls = self
             .etcd_tls
             .iter_mut()
@@ -476,6 +445,10 @@ impl Config {
         for node in &self.nodes {
             let (id, port) = (node.id, node.port.unwrap_or(self.port));
             let workers = node.workers.unwrap_or(self.workers);
+            require(
+                !node.listen.iter().chain([&node.address]).any(|it| it.contains(['@', '/'])),
+                format!("give node {id} a host's name or an IP address, and not a URL"),
+            )?;
             require(ids.insert(id), format!("there are two nodes with id {id}"))?;
             require(
                 node.zone.is_some() == has_zones,

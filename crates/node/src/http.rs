@@ -1,5 +1,5 @@
 //! A keep-alive HTTP client that connects from a chosen address. It is for etcd, and for asking
-//! another node's supervisor about its processes.
+//! another node's supervisor about its processes or users.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -85,7 +85,7 @@ impl Endpoint {
         }
     }
 
-    async fn dial(&self, to: SocketAddr) -> io::Result<TcpStream> {
+    pub async fn dial(&self, to: SocketAddr) -> io::Result<TcpStream> {
         let socket = if to.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         // A loopback address can reach only this machine.
         let can_reach = |ip: &IpAddr| {

@@ -14,6 +14,7 @@ pub mod backup;
 mod child;
 mod cluster;
 mod config;
+mod config_file;
 pub mod data_dir;
 mod disks;
 pub mod drivers;
@@ -23,6 +24,7 @@ mod membership;
 mod monitor;
 mod mount_note;
 mod names;
+mod preflight;
 mod processes;
 mod restart_orders;
 mod sealing_keys;
@@ -33,35 +35,26 @@ pub mod up;
 mod watchdog;
 
 use std::net::SocketAddr;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 use std::{fmt, io};
 
+pub use access::AccessStatus;
 pub(crate) use child::open_store;
 pub use child::{serve, spawn_coordinator};
 pub use cluster::{Cluster, Machine, read_password};
 pub use config::{
     Config, DEFAULT_PORT, EtcdTlsPaths, Knobs, NodeConfig, OnCrash, TlsPaths, parse_span,
-    require_local_path,
 };
+pub use config_file::require_local_path;
 pub use processes::{Process, ProcessList, State};
-use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, Socket, Type};
 use tidemark_dpr::NodeId;
-use tidemark_runtime::Tls;
 
 use self::log_forwarder::LogForwarder;
 use self::mount_note::{Description, MountNote};
 use crate::admin::Admin;
 use crate::data_dir::DataDirError;
 use crate::stores::etcd::EtcdError;
-
-/// A process that was just killed lets go of its lock a moment before its sockets.
-const PORT_TIMEOUT: Duration = Duration::from_millis(300);
-/// A worker keeps a copy's newest segment open, and its marker for the shared log.
-const FILES_PER_COPY: u64 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -151,7 +144,7 @@ pub fn run(config_file: &Path, node: NodeId, founds_unasked: bool) -> Result<(),
     let list = ProcessList::claim(&machine.dir, &name)?;
     // The disk is noted even if this start is refused.
     note.write(&description);
-    preflight(&mut cluster, &[node])?;
+    preflight::prepare(&mut cluster, &[node])?;
     note.follow_mounts(description, points, health_check(&cluster, node))?;
     supervisor::supervise(cluster, &[node], list, LogForwarder::to_stderr())
 }
@@ -159,80 +152,4 @@ pub fn run(config_file: &Path, node: NodeId, founds_unasked: bool) -> Result<(),
 fn health_check(cluster: &Cluster, node: NodeId) -> impl Fn() -> bool + use<> {
     let admin = Admin::new(cluster);
     move || admin.health(node).is_ok_and(|status| status.healthy)
-}
-
-/// Finds what would stop a process from starting, while there is still one place to say it.
-fn preflight(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<(), NodeError> {
-    let Config { tls, etcd_tls, peer_secret_file, password_file, acl_file, .. } = &cluster.config;
-    let keys = tls.iter().map(|tls| &tls.key).chain(etcd_tls.iter().flat_map(|tls| &tls.key));
-    for path in keys.chain(peer_secret_file).chain(password_file).chain(acl_file) {
-        if path.metadata().is_ok_and(|file| file.mode() & 0o004 != 0) {
-            tracing::warn!("any user may read the secret in {}; `chmod o-r` it", path.display());
-        }
-    }
-    let own = tls.iter().flat_map(|tls| [&tls.ca, &tls.cert, &tls.key]);
-    let etcds = etcd_tls.iter().flat_map(|tls| tls.cert.iter().chain(&tls.key).chain([&tls.ca]));
-    for path in own.chain(etcds) {
-        std::fs::File::open(path).map_err(NodeError::file("read", path))?;
-    }
-    access::check(cluster)?;
-    if let Some(files) = &cluster.security().tls {
-        Tls::server(files).and(Tls::client(files))?;
-    }
-    for &node in nodes {
-        check_open_files(cluster, node)?;
-        let roles = cluster.machine(node)?.roles().chain([Role::Supervisor]);
-        roles.flat_map(|role| cluster.listeners(node, role)).try_for_each(check_port)?;
-    }
-    disks::check(cluster, nodes)?;
-    nodes.iter().for_each(|&node| sealing_keys::remember(cluster, node));
-    Ok(())
-}
-
-/// Refuses only a limit that is too low however the copies are shared out, by nodes or by workers.
-fn check_open_files(cluster: &Cluster, node: NodeId) -> Result<(), NodeError> {
-    let copies = (cluster.config.shards * cluster.config.copies()) as u64;
-    let all_workers = cluster.machines.values().map(|it| u64::from(it.workers)).sum();
-    let if_alike = u64::from(cluster.machine(node)?.workers) * cluster.machines.len() as u64;
-    let needed = FILES_PER_COPY * (copies / if_alike.max(all_workers));
-    match getrlimit(Resource::Nofile).current {
-        Some(limit) if limit <= needed => Err(NodeError::TooFewFiles { node, needed, limit }),
-        _ => Ok(()),
-    }
-}
-
-/// It does not listen, since a client that connected during a check would be accepted and reset.
-fn hold_port(address: SocketAddr) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    socket.set_reuse_address(true)?;
-    socket.bind(&address.into())?;
-    Ok(socket)
-}
-
-fn check_port(address: SocketAddr) -> Result<(), NodeError> {
-    let start = Instant::now();
-    loop {
-        match hold_port(address) {
-            Ok(_) => return Ok(()),
-            Err(error) if error.kind() != io::ErrorKind::AddrInUse => {
-                return Err(NodeError::Listen { address, error });
-            }
-            Err(_) if start.elapsed() > PORT_TIMEOUT => {
-                return Err(NodeError::PortInUse { address });
-            }
-            Err(_) => std::thread::sleep(Duration::from_millis(10)),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_port_that_is_being_checked_accepts_no_client() {
-        let held = hold_port(([127, 0, 77, 1], 0).into()).unwrap();
-        let outcome = std::net::TcpStream::connect(held.local_addr().unwrap().as_socket().unwrap());
-        assert_eq!(outcome.err().map(|error| error.kind()), Some(io::ErrorKind::ConnectionRefused));
-    }
 }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_dpr::{Incarnation, NodeId};
 use tidemark_runtime::Release;
 
-use super::{NodeError, Role};
+use super::{AccessStatus, NodeError, Role};
 
 /// How long to wait for the children of a dead supervisor. Freeing their memory takes a while.
 const ORPHAN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -49,6 +49,9 @@ pub struct Process {
     /// Its supervisor's, whose binary it runs.
     #[serde(default = "unnamed_release")]
     pub release: String,
+    /// Only a supervisor has this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub access: Option<AccessStatus>,
 }
 
 /// The only one that did not list its name.
@@ -82,6 +85,7 @@ impl Process {
             restarts,
             last_exit,
             release,
+            access: None,
         }
     }
 

@@ -1,7 +1,7 @@
 //! A node's side of `tidemark restart`: who may order it, and how the supervisor starts again.
 //!
 //! The order comes over plain HTTP. Its proof is a MAC, under the peer secret, of the processes that it
-//! is to end. So someone who overhears it can order nothing else, nor the same again.
+//! is to end and of a number that is good once. So someone who overhears it can order nothing else, nor the same again.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -15,34 +15,57 @@ use rustix::fs::{Access, access};
 use signal_hook::flag;
 use tidemark_dpr::NodeId;
 
-use crate::{Cluster, NodeError, Process, ProcessList, Role};
+use crate::{Cluster, NodeError, Process, ProcessList, Role, preflight};
 
 /// The header that has the [`proof`].
 pub(crate) const PROOF: &str = "tidemark-proof";
 
 /// `processes` are the node's. Each process draws an incarnation as it starts.
-pub(crate) fn proof(cluster: &Cluster, node: NodeId, processes: &[Process]) -> blake3::Hash {
+pub(crate) fn proof(cluster: &Cluster, node: NodeId, processes: &[Process]) -> String {
+    let number = rand::random();
+    format!("{number} {}", mac(cluster, node, processes, number))
+}
+
+fn mac(cluster: &Cluster, node: NodeId, processes: &[Process], number: u64) -> blake3::Hash {
     let gateway = processes.iter().find(|it| it.role == Role::Gateway);
-    let order = format!("{node} {:?}", gateway.map(|it| it.incarnation));
+    let order = format!("{node} {number} {:?}", gateway.map(|it| it.incarnation));
     blake3::keyed_hash(&cluster.derived_key("tidemark restart order"), order.as_bytes())
 }
 
 pub(crate) struct RestartOrders {
     nodes: Mutex<BTreeSet<NodeId>>,
+    /// The numbers of the proofs so far. An order that was refused must not be good later.
+    used: Mutex<BTreeSet<u64>>,
     wake_supervisor: Box<dyn Fn() + Send + Sync>,
 }
 
 impl RestartOrders {
     pub fn new(wake_supervisor: impl Fn() + Send + Sync + 'static) -> RestartOrders {
-        RestartOrders { nodes: Mutex::default(), wake_supervisor: Box::new(wake_supervisor) }
+        let (nodes, used) = Default::default();
+        RestartOrders { nodes, used, wake_supervisor: Box::new(wake_supervisor) }
+    }
+
+    /// Whether a [`proof`] is good. It never is again.
+    pub fn redeem(
+        &self,
+        proof: &str,
+        cluster: &Cluster,
+        node: NodeId,
+        processes: &[Process],
+    ) -> bool {
+        let parts = proof.split_once(' ');
+        let parts = parts
+            .and_then(|(number, mac)| number.parse().ok().zip(blake3::Hash::from_hex(mac).ok()));
+        parts.is_some_and(|(number, given)| {
+            given == mac(cluster, node, processes, number)
+                && self.used.lock().expect("nobody panics with it").insert(number)
+        })
     }
 
     /// Refuses if the node could be seen not to start again, since it is better left running.
     pub fn give(&self, cluster: &Cluster, node: NodeId) -> Result<(), NodeError> {
         if let Some(file) = &cluster.config_file {
-            let next = Cluster::load(file)?;
-            next.machine(node)?;
-            crate::access::check(&next)?;
+            preflight::check_successor(cluster, &Cluster::load(file)?, node)?;
             let program = std::path::PathBuf::from(program());
             if program.components().count() > 1 {
                 access(&program, Access::EXEC_OK)

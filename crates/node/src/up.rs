@@ -5,7 +5,8 @@
 //! seeds           the workers' addresses, for native clients
 //! coordinator/    the embedded store, and the secret that the processes share
 //! node-N/         one node's shards, and nothing else
-//! run/            the lock, the list of processes, where each disk was mounted, and former sealing keys
+//! run/            the lock, the list of processes, where each disk was mounted, former sealing keys,
+//!                 and a spare of cluster.toml
 //! logs/
 //! ```
 
@@ -23,13 +24,15 @@ use tidemark_worker::RECORD_PREFIX;
 use super::config::{DEFAULT_SHARDS, require};
 use super::{
     Cluster, Config, Description, Knobs, LogForwarder, MountNote, NodeConfig, NodeError, Process,
-    ProcessList, State, TlsPaths, health_check, preflight, supervisor,
+    ProcessList, State, TlsPaths, disks, health_check, preflight, supervisor,
 };
 use crate::stores::embedded::EmbeddedStore;
 
 pub const DEFAULT_DIR: &str = "tidemark-data";
 pub(crate) const PROCESS_LIST_NAME: &str = "up";
 const CONFIG_FILE: &str = "cluster.toml";
+/// It stands in for the protections, if the config is deleted.
+const SPARE_CONFIG_FILE: &str = "run/cluster.spare";
 const SECRET_FILE: &str = "coordinator/peer-secret";
 /// Node 0 is at 127.0.0.10, and the last possible at 127.0.0.254.
 const FIRST_HOST: usize = 10;
@@ -98,9 +101,9 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let shape = Description::of_shape(options.shards, options.copies);
     note.wait_for_disk(&shape, !dir.join(CONFIG_FILE).exists());
     // Bad flags should leave no directory behind, but only the lock makes the plan final.
-    plan(options, remembered(dir)?)?;
+    plan(options, dir)?;
     let list = ProcessList::claim(dir, PROCESS_LIST_NAME)?;
-    let config = plan(options, remembered(dir)?)?;
+    let config = plan(options, dir)?;
     let points = note.points();
     note.write(&Description::of(&config));
     let is_first_run = !dir.join(CONFIG_FILE).exists();
@@ -127,10 +130,16 @@ pub fn up(options: &UpOptions) -> Result<(), NodeError> {
     let mut cluster = local(Cluster::new(anchored)?);
     cluster.founds_unasked = true;
     note.follow_mounts(Description::of(&config), points, health_check(&cluster, nodes[0]))?;
-    preflight(&mut cluster, &nodes)?;
+    preflight::prepare(&mut cluster, &nodes)?;
+    check_users_of_copy(options, &cluster, dir)?;
 
     let text = toml::to_string(&config).map_err(io::Error::other)?;
     save(&dir.join(CONFIG_FILE), &format!("# Rewritten by each `tidemark up`.\n{text}"), 0o644)?;
+    if let Err(error) = save(&dir.join(SPARE_CONFIG_FILE), &text, 0o644) {
+        // A full disk must not stop the start, and an older spare may lack a protection.
+        tracing::warn!("{error}");
+        let _ = fs::remove_file(dir.join(SPARE_CONFIG_FILE));
+    }
     let seeds: String = cluster.seeds(NodeId(0)).iter().map(|seed| format!("{seed}\n")).collect();
     let _seeds = publish_seeds(&dir.join("seeds"), &seeds)?;
     let outcome =
@@ -182,10 +191,66 @@ fn local(mut cluster: Cluster) -> Cluster {
 
 fn remembered(dir: &Path) -> Result<Option<Config>, NodeError> {
     let path = dir.join(CONFIG_FILE);
-    path.exists().then(|| Config::load(&path)).transpose()
+    let config = path.exists().then(|| Config::load(&path)).transpose()?;
+    require(
+        config.as_ref().is_none_or(|it| !it.nodes.is_empty()),
+        format!(
+            "{} is damaged. Put it back, or delete it and give --shards, --nodes, --copies and \
+             --etcd as they were",
+            path.display()
+        ),
+    )?;
+    Ok(config)
 }
 
-fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
+/// How the data in `dir` was guarded, though its config is gone.
+fn former_protections(options: &UpOptions, dir: &Path) -> Result<Option<Config>, NodeError> {
+    if children(dir, "node-").all(|node| disks::is_blank(&node.path())) {
+        return Ok(None);
+    }
+    let spare = Config::load_from(&dir.join(SPARE_CONFIG_FILE), dir).ok();
+    let spare = spare.filter(|it| !it.nodes.is_empty());
+    require(
+        spare.is_some() || !matches!(options.password_file, Protection::AsBefore),
+        format!(
+            "{} holds data, and {CONFIG_FILE} is missing, so nothing says how that was guarded. Give \
+             --password-file or --no-password, with any --acl-file, TLS and --archive that it had",
+            dir.display()
+        ),
+    )?;
+    Ok(spare)
+}
+
+/// `ACL SETUSER` at a copy of a cluster must not let anyone into the original.
+fn check_users_of_copy(
+    options: &UpOptions,
+    cluster: &Cluster,
+    dir: &Path,
+) -> Result<(), NodeError> {
+    let is_copy = cluster.machines.values().any(|it| it.is_copy);
+    let is_given = matches!(options.acl_file, Protection::On(_));
+    let file = cluster.acl_file().and_then(|it| it.canonicalize().ok());
+    let is_outside = |file: &PathBuf| dir.canonicalize().is_ok_and(|dir| !file.starts_with(dir));
+    match file.filter(|file| is_copy && !is_given && is_outside(file)) {
+        Some(file) => Err(NodeError::Invalid(format!(
+            "this is a copy of a cluster, and would edit the original's users in {}; give \
+             --acl-file a copy of that file",
+            file.display()
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// A file in `dir` is remembered by its place there, so that a copy of `dir` uses its own.
+fn relative_to(dir: &Path, file: &Path) -> Option<PathBuf> {
+    let parent = file.parent()?.canonicalize().ok()?;
+    let inside = parent.strip_prefix(dir.canonicalize().ok()?).ok()?;
+    Some(Path::new(".").join(inside).join(file.file_name()?))
+}
+
+fn plan(options: &UpOptions, dir: &Path) -> Result<Config, NodeError> {
+    let old = remembered(dir)?;
+    let guarded = if old.is_some() { old.clone() } else { former_protections(options, dir)? };
     let fixed = |flag, asked, read: fn(&Config) -> usize| {
         unchanged(&options.dir, flag, asked, old.as_ref().map(read))
     };
@@ -225,26 +290,26 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
         ..NodeConfig::default()
     };
     let password_file = options.password_file.resolve(
-        old.as_ref().and_then(|old| old.password_file.as_ref()),
+        guarded.as_ref().and_then(|it| it.password_file.as_ref()),
         |file| vec![file],
         ["--password-file", "--no-password"],
     )?;
     let acl_file = options.acl_file.resolve(
-        old.as_ref().and_then(|old| old.acl_file.as_ref()),
+        guarded.as_ref().and_then(|it| it.acl_file.as_ref()),
         |file| vec![file],
         ["--acl-file", "--no-acl-file"],
     )?;
     let tls = options.tls.resolve(
-        old.as_ref().and_then(|old| old.tls.as_ref()),
+        guarded.as_ref().and_then(|it| it.tls.as_ref()),
         |tls| vec![&tls.ca, &tls.cert, &tls.key],
         ["--tls-ca", "--no-tls"],
     )?;
     let archive = options.archive.resolve(
-        old.as_ref().and_then(|old| old.archive.as_ref()),
+        guarded.as_ref().and_then(|it| it.archive.as_ref()),
         |_| Vec::new(),
         ["--archive", "--no-archive"],
     )?;
-    let archive_keep = options.archive_keep.or(old.as_ref().map(|old| old.archive_keep));
+    let archive_keep = options.archive_keep.or(guarded.map(|it| it.archive_keep));
     let (name, old_etcd) = old.map(|old| (old.name, old.etcd)).unzip();
     let mut config = Config {
         name: name.unwrap_or_else(|| format!("up-{:016x}", rand::random::<u64>())),
@@ -262,6 +327,10 @@ fn plan(options: &UpOptions, old: Option<Config>) -> Result<Config, NodeError> {
         ..Config::default()
     };
     config.anchor_at(&std::env::current_dir()?);
+    let tls_files = config.tls.iter_mut().flat_map(|it| [&mut it.ca, &mut it.cert, &mut it.key]);
+    for file in tls_files.chain(&mut config.password_file).chain(&mut config.acl_file) {
+        *file = relative_to(dir, file).unwrap_or(file.clone());
+    }
     // These two stay relative, so that the directory can be moved.
     (config.dir, config.peer_secret_file) = (".".into(), Some(SECRET_FILE.into()));
     config.validate()?;

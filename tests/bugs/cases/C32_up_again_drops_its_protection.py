@@ -22,22 +22,26 @@ make_certificate(PKI)
 cluster = start_up()
 need(Client(PORT + 5)("SET", "mail", "private") == "OK", "the write failed")
 cluster.stop()
-Path(cluster.dir, "users.acl").write_text("user dismissed on >an-old-secret ~* +@all\n")
 
 
 def is_open_after(*flags: str) -> bool:
-    """Runs `up` with only these flags, and says whether a stranger can read, and a user whom only the default file has can log in."""
+    """Runs `up` with only these flags, and says whether a stranger can read, or a user whom only the default file has."""
     cluster.flags = flags
     need(cluster.start(), f"it did not start with {flags}")
     try:
-        return Client(PORT + 5).many([("GET", "mail"), ("AUTH", "dismissed", "an-old-secret")]) == [b"private", "OK"]
+        return b"private" in Client(PORT + 5).many([("GET", "mail"), ("AUTH", "dismissed", "an-old-secret"), ("GET", "mail")])
     except (OSError, ValueError):
         return False
     finally:
         cluster.stop()
 
 
-for on, off in [(("--password-file", PASSWORD), "--no-password"), (("--acl-file", USERS), "--no-acl-file"), (TLS, "--no-tls")]:
+for on, off in [(("--password-file", PASSWORD), "--no-password"), (TLS, "--no-tls"), (("--acl-file", USERS), "--no-acl-file")]:
+    if on[0] == "--acl-file":
+        # Named users need a password.
+        Path(PASSWORD).write_text("a-long-secret\n")
+        Path(cluster.dir, "users.acl").write_text("user dismissed on >an-old-secret ~* +@all\n")
+        need(is_open_after("--password-file", PASSWORD), "the default file's user cannot read")
     need(not is_open_after(*on), f"{on[0]} keeps nobody out")
     if is_open_after(*(on if CONTROL else ())):
         finish(True, f"run again without {on[0]}, it serves a stranger")

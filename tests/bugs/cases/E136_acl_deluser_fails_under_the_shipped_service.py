@@ -14,6 +14,7 @@ from rig.case import CONTROL, TMP, finish, need
 from rig.client import durable
 from rig.cluster import Fleet
 from rig.processes import sh
+from rig.users import PASSWORD, write_secret
 
 unit = [
     line.strip().split("=", 1)
@@ -34,10 +35,13 @@ is_read_only = (
 etc = f"{TMP}/etc-tidemark"
 os.makedirs(etc)
 Path(f"{etc}/users.acl").write_text("user game on >a-long-secret ~player:* +@all -@dangerous\n")
+write_secret(f"{etc}/password", PASSWORD)
+write_secret(f"{etc}/peer-secret", "the-peer-secret")
 if is_read_only and not CONTROL:
     sh(f"mount --bind -o ro {etc} {etc}")
-need(Fleet("fleet", 1, shards=2, acl_file=f"{etc}/users.acl").start().healthy(), "the cluster did not start")
-replies = durable(0).many([("ACL", "DELUSER", "game"), ("ACL", "SETUSER", "queue", "on", ">another-secret")])
+files = {"acl_file": f"{etc}/users.acl", "password_file": f"{etc}/password", "peer_secret_file": f"{etc}/peer-secret"}
+need(Fleet("fleet", 1, shards=2, **files).start().healthy(), "the cluster did not start")
+replies = durable(0).many([("AUTH", PASSWORD), ("ACL", "DELUSER", "game"), ("ACL", "SETUSER", "queue", "on", ">another-secret")])[1:]
 time.sleep(1)
 login = durable(0)("AUTH", "game", "a-long-secret")
 finish(

@@ -42,6 +42,7 @@ pub use trades::{ACCOUNTS, Trades, audit};
 
 /// How long anything may take before a test calls it stuck. It is no speed target.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+pub const PASSWORD: &str = "the-default-password";
 
 pub fn tidemark(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark"));
@@ -231,6 +232,24 @@ impl Cluster {
     pub fn start(&mut self, flags: &str) {
         self.running = Some(self.spawn(flags));
         self.running().wait_until_ready();
+    }
+
+    /// Named users need a password too. Gives the flag for `up`, whose password is [`PASSWORD`].
+    pub fn guard(&self) -> String {
+        let path = self.scratch().join(PASSWORD);
+        std::fs::write(&path, PASSWORD).unwrap();
+        format!("--password-file {}", path.display())
+    }
+
+    pub fn is_guarded(&self) -> bool {
+        self.scratch().join(PASSWORD).exists()
+    }
+
+    /// As [`up`](Self::up), with a [`guard`](Self::guard).
+    pub fn guarded(flags: &str) -> Cluster {
+        let mut cluster = Cluster::stopped();
+        cluster.start(&format!("{flags} {}", cluster.guard()));
+        cluster
     }
 
     /// For a cluster in which not every shard will serve.

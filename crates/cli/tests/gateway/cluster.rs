@@ -12,6 +12,7 @@ use super::raw::{Raw, assert_starts};
 pub fn seed(cluster: &Cluster, port: Port) -> Raw {
     let session: SocketAddr = cluster.gateway(0).parse().unwrap();
     Raw::at((session.ip(), Ports::above(session.port()).seed(port).unwrap()).into())
+        .into_default_of(cluster)
 }
 
 /// Where the seed sends a key.

@@ -22,7 +22,7 @@ fn with_user() -> (Cluster, PathBuf) {
     let mut cluster = Cluster::stopped();
     let path = cluster.scratch().join("users.acl");
     fs::write(&path, "user game on >p ~* +@all\n").unwrap();
-    cluster.start(&format!("{FLAGS} --acl-file {}", path.display()));
+    cluster.start(&format!("{FLAGS} {} --acl-file {}", cluster.guard(), path.display()));
     (cluster, path)
 }
 
@@ -45,11 +45,71 @@ fn a_restarted_process_has_the_last_good_password_and_users() {
     fs::write(&next, "").unwrap();
     fs::write(&users, "user game on > the-next-password").unwrap();
     cluster.kill("gateway");
-    cluster.wait_until_healthy();
+    eventually("only those two mistakes", || {
+        let status = cluster.status().0;
+        status["healthy_but_for_memory"] == true
+            && status["problems"].as_array().unwrap().len() == 2
+    });
+    assert!(!cluster.status().is_healthy());
     let replies = Raw::on(&cluster, 0, Port::Fast).call("AUTH game p; AUTH fresh; AUTH leaked");
     assert_starts(replies, "+OK; +OK; -WRONGPASS");
     wait_for_log(&mut cluster, "line 1");
     assert!(!cluster.running().output().contains("the-next-password"));
+    assert!(!cluster.status().0.to_string().contains("the-next-password"));
+    fs::remove_file(&next).unwrap();
+    fs::write(&users, "user game on >p").unwrap();
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_cluster_with_no_password_gets_no_users_by_a_command_an_edit_or_a_start() {
+    let mut cluster = Cluster::up(FLAGS);
+    assert!(Raw::to(&cluster, 0).call("ACL SETUSER game on >p").contains("--password-file"));
+    fs::write(cluster.dir().join("users.acl"), "user game on >p").unwrap();
+    eventually("a problem", || {
+        cluster.status().0["problems"].to_string().contains("guard nothing")
+    });
+    assert_starts(Raw::to(&cluster, 0).call("AUTH game p"), "-WRONGPASS");
+    cluster.stop();
+    assert!(cluster.refusal(FLAGS).contains("--password-file"));
+}
+
+#[test]
+fn up_keeps_its_password_or_asks_for_it_once_its_config_is_gone() {
+    let mut cluster = Cluster::guarded(FLAGS);
+    cluster.stop();
+    let [config, spare] = ["cluster.toml", "run/cluster.spare"].map(|it| cluster.dir().join(it));
+    fs::write(&config, "").unwrap();
+    assert!(cluster.refusal(FLAGS).contains("cluster.toml is damaged"));
+    fs::remove_file(&config).unwrap();
+    cluster.start(FLAGS);
+    assert_starts(Raw::at(cluster.gateway(0).parse().unwrap()).call("GET k"), "-NOAUTH");
+    cluster.stop();
+    [config, spare].iter().for_each(|it| fs::remove_file(it).unwrap());
+    assert!(cluster.refusal(FLAGS).contains("--password-file or --no-password"));
+    cluster.start(&format!("{FLAGS} --no-password"));
+}
+
+#[test]
+fn a_copy_of_a_cluster_never_edits_the_originals_users_unasked() {
+    for is_inside in [true, false] {
+        let (mut original, mut copy) = (Cluster::stopped(), Cluster::stopped());
+        fs::create_dir(original.dir()).unwrap();
+        let path = if is_inside { original.dir() } else { original.scratch().into() }.join("staff");
+        fs::write(&path, "").unwrap();
+        original.start(&format!("{FLAGS} {} --acl-file {}", original.guard(), path.display()));
+        original.wait_until_healthy();
+        original.stop();
+        let mut cp = std::process::Command::new("cp");
+        assert!(cp.arg("-a").args([original.dir(), copy.dir()]).status().unwrap().success());
+        if !is_inside {
+            assert!(copy.refusal(FLAGS).contains("would edit the original's users"));
+            continue;
+        }
+        copy.start(&format!("{FLAGS} {}", copy.guard()));
+        assert_eq!(Raw::to(&copy, 0).call("ACL SETUSER tester on nopass"), "+OK");
+        assert_eq!(fs::read_to_string(&path).unwrap(), "");
+    }
 }
 
 #[test]
@@ -97,7 +157,7 @@ fn a_process_that_was_paused_while_a_user_was_made_anew_still_drops_its_connecti
     });
     let edits = [("DELUSER game", false), ("SETUSER game on >p ~* +@all", true)];
     let admins = edits.map(|(edit, has_user)| {
-        let mut admin = Raw::at(worker);
+        let mut admin = Raw::at(worker).into_default_of(&cluster);
         admin.send(&format!("ACL {edit}"));
         eventually(edit, || fs::read_to_string(&path).unwrap().contains("game") == has_user);
         admin

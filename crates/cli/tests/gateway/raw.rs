@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpStream};
 
 use tidemark_gateway::{Port, Ports};
 
-use crate::common::{Cluster, TIMEOUT};
+use crate::common::{Cluster, PASSWORD, TIMEOUT};
 
 pub struct Raw<S = TcpStream>(pub BufReader<S>);
 
@@ -36,7 +36,15 @@ impl Raw {
     }
 
     pub fn on(cluster: &Cluster, node: u16, port: Port) -> Raw {
-        Raw(BufReader::new(socket_on(cluster, node, port)))
+        Raw(BufReader::new(socket_on(cluster, node, port))).into_default_of(cluster)
+    }
+
+    /// Gives the password, if the cluster has a [`guard`](Cluster::guard).
+    pub fn into_default_of(mut self, cluster: &Cluster) -> Raw {
+        if cluster.is_guarded() {
+            assert_eq!(self.call(&format!("AUTH {PASSWORD}")), "+OK");
+        }
+        self
     }
 }
 

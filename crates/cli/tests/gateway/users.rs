@@ -22,7 +22,7 @@ fn with_users() -> Cluster {
     let mut cluster = Cluster::stopped();
     let path = cluster.scratch().join("users.acl");
     fs::write(&path, USERS).unwrap();
-    cluster.start(&format!("{FLAGS} --acl-file {}", path.display()));
+    cluster.start(&format!("{FLAGS} {} --acl-file {}", cluster.guard(), path.display()));
     cluster
 }
 
@@ -121,7 +121,7 @@ fn neither_a_pipeline_nor_a_transaction_is_a_way_round_a_limit() {
 
 #[test]
 fn a_change_to_a_user_reaches_what_its_connections_are_doing_and_outlasts_a_restart() {
-    let mut cluster = Cluster::up(FLAGS);
+    let mut cluster = Cluster::guarded(FLAGS);
     let mut admin = Raw::to(&cluster, 0);
     for change in ["SETUSER u resetkeys resetchannels", "DELUSER u"] {
         assert_eq!(admin.call("ACL SETUSER u on >p ~* &* +@all"), "+OK");

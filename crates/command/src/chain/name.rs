@@ -3,13 +3,13 @@
 //! In a request and in a record, a name is [`MARK`] and a `SETEX` with no value, before the steps. The
 //! closing runs that command with the outcome for its value. An outcome is stored, so its form must not
 //! change. It is text, so that any client can read it: a digest of the steps, and a line for each item of the reply.
+//! An error is in the clear. A result's lines are [sealed](super::sealing) into one, though not in 0.4.0's outcomes.
 //!
 //! ```text
-//! ONCE 9f2c…e1
-//! *2
-//! :70
-//! :30
-//! @90412+3600
+//! ONCE 9f2c…e1       ONCE 9f2c…e1            ONCE 9f2c…e1
+//! =Zk3q…7A           -INSUFFICIENT …         *2
+//! @90412+3600        @90412+3600             :70
+//!                                            :30
 //! ```
 //!
 //! The last line is its [`Lifetime`]. An outcome that 0.4.0 wrote has none.
@@ -18,13 +18,14 @@ use std::io::Write;
 use std::time::Duration;
 
 use super::simple::MAX_LIFETIME;
-use super::{ChainError, Role, Step, commands_in, lacked_memory};
+use super::{ChainError, Role, Step, commands_in, lacked_memory, sealing};
 use crate::reply::{Item, Reader};
 use crate::{Command, Database, encode_command, parse_int};
 
 /// No command starts with this, so no record of a chain that has no name does.
 const MARK: [u8; 2] = [0, 0xC1];
 const HEAD: &[u8] = b"ONCE ";
+const SEALED: &[u8] = b"\n=";
 const DIGEST_DIGITS: usize = 32;
 const CONFLICT: &str = "CONFLICT this name's key holds something other than the outcome of these \
     steps; nothing was changed";
@@ -117,10 +118,16 @@ impl<'a> Name<'a> {
             return None;
         }
         let mut value = Vec::with_capacity(128);
-        self.write_head(&mut value);
-        let mut items = Reader::new(reply);
+        let digest = self.write_head(&mut value);
+        let (mut items, mut lines) = (Reader::new(reply), Vec::with_capacity(64));
         while let Ok(item) = items.next() {
-            write_line(item, &mut value);
+            write_line(item, &mut lines);
+        }
+        if lines.starts_with(b"\n-") {
+            value.append(&mut lines);
+        } else {
+            value.extend_from_slice(SEALED);
+            sealing::seal(&digest, lines, &mut value);
         }
         Lifetime { began: uptime, length: self.lifetime() }.write(&mut value);
         out.clear();
@@ -132,9 +139,11 @@ impl<'a> Name<'a> {
     /// Appends the reply to a repeat whose key exists. It has no `value` unless it is a string.
     pub fn write_repeat(self, value: Option<&[u8]>, out: &mut Vec<u8>) {
         let start = out.len();
-        self.write_head(out);
+        let digest = self.write_head(out);
         let value = value.map(|it| Lifetime::split(it).map_or(it, |(outcome, _)| outcome));
         let lines = value.and_then(|value| value.strip_prefix(&out[start..]));
+        let opened = lines.and_then(|it| sealing::open(&digest, it.strip_prefix(SEALED)?));
+        let lines = opened.as_deref().or(lines);
         out.truncate(start);
         // Anyone may write to the key, so nothing in it is trusted.
         if lines.and_then(|lines| read_lines(lines, out)).is_none() {
@@ -144,7 +153,7 @@ impl<'a> Name<'a> {
     }
 
     /// The digest ignores the case of a command's name, in which libraries differ.
-    fn write_head(self, out: &mut Vec<u8>) {
+    fn write_head(self, out: &mut Vec<u8>) -> blake3::Hash {
         let start = out.len();
         for command in commands_in(self.steps) {
             let args = command.args();
@@ -154,10 +163,11 @@ impl<'a> Name<'a> {
                 out.extend_from_slice(word);
             }
         }
-        let digest = blake3::hash(&out[start..]).to_hex();
+        let digest = blake3::hash(&out[start..]);
         out.truncate(start);
         out.extend_from_slice(HEAD);
-        out.extend_from_slice(&digest.as_bytes()[..DIGEST_DIGITS]);
+        out.extend_from_slice(&digest.to_hex().as_bytes()[..DIGEST_DIGITS]);
+        digest
     }
 }
 
@@ -259,17 +269,30 @@ mod tests {
     #[test]
     fn a_stored_outcome_keeps_its_form_and_a_damaged_one_is_a_conflict() {
         let value = outcome(&["INCR a"], &Reply::Array(vec![Reply::Int(1)])).unwrap();
-        assert_eq!(
-            str::from_utf8(&value),
-            Ok("ONCE 5d3750001eceb1228efffe6e59c7cd46\n*1\n:1\n@7+60")
-        );
+        let sealed = "=V5Cx0xoIUErc/r3k/Q1uYq6qoilTYiS391c8F62gyOC1AncrMgw7rQ";
+        let form = format!("ONCE 5d3750001eceb1228efffe6e59c7cd46\n{sealed}\n@7+60");
+        assert_eq!(str::from_utf8(&value), Ok(&*form));
         let (timeless, _) = Lifetime::split(&value).unwrap();
         assert_eq!(repeat(&["INCR a"], timeless), Reply::Array(vec![Reply::Int(1)]));
         let head = &value[..HEAD.len() + DIGEST_DIGITS];
+        let unsealed = [head, b"\n*1\n:1"].concat();
+        assert_eq!(repeat(&["INCR a"], &unsealed), Reply::Array(vec![Reply::Int(1)]));
+        let mut altered = value.clone();
+        altered[head.len() + 8] ^= 0x20;
+        assert_eq!(repeat(&["INCR a"], &altered), Reply::Error(CONFLICT.into()));
         for rest in ["", "\n", "\n:1", "\n*2\n:1", "\n*1\n:1\n:1", "\n*1\n*0", "\n-a\rb", "\né"] {
             let damaged = [head, rest.as_bytes()].concat();
             assert_eq!(repeat(&["INCR a"], &damaged), Reply::Error(CONFLICT.into()), "{rest:?}");
         }
+    }
+
+    #[test]
+    fn an_outcome_shows_neither_a_balance_nor_its_length() {
+        let [short, long] =
+            [7, 987654321].map(|it| Reply::Array(vec![Reply::Int(it), Reply::Int(it)]));
+        let [short, long] = [short, long].map(|it| outcome(&["INCR a", "INCR b"], &it).unwrap());
+        assert!(!str::from_utf8(&long).unwrap().contains("987654321"));
+        assert_eq!(short.len(), long.len());
     }
 
     #[test]

@@ -1,19 +1,22 @@
 //! Who a connection is, and what it may do: `AUTH`, `ACL`, and the check of each command's rights.
 //!
 //! A command is checked as it starts. What outlasts that is checked again when its user changes: a
-//! queued transaction is spoiled, a command that is blocked or waits in a pipeline is checked before it
-//! is sent, and a subscriber that has lost a channel is closed, as is a watcher that has lost `MONITOR`.
+//! queued transaction is spoiled, a command that is blocked, or waits in a pipeline or for its shard, is
+//! checked before it is sent or sent again, and a subscriber that has lost a channel is closed, as is a watcher that has lost `MONITOR`.
 //! Every connection of a user that has been deleted is dropped at once, with all that it holds.
 
 use std::time::Duration;
 
+use tidemark_command::Database;
 use tidemark_dpr::Time;
+use tidemark_proto::BlockingHead;
 
 use super::dispatch::Step;
+use super::pending::Pending;
 use super::{Conversation, Life};
 use crate::command::{Keyword, NotStarted, Refusal, Start, Verb, Wait, Words};
-use crate::thread::{GatewayConfig, Turn};
-use crate::users::{CATEGORIES, Change, DEFAULT, Edit, Login};
+use crate::thread::{GatewayConfig, Purpose, Turn};
+use crate::users::{Change, DEFAULT, Edit, Login, categories};
 
 /// Bounds the work of one `ACL` command.
 const MAX_ACL_ARGS: usize = 2048;
@@ -80,6 +83,11 @@ impl Identity {
         self.login.as_deref_mut()
     }
 
+    #[inline]
+    pub(super) fn check_database(&self, database: Database) -> Result<(), Refusal> {
+        self.login.as_ref().map_or(Ok(()), |login| login.rights.check_database(database))
+    }
+
     /// For a command that was allowed when it came.
     pub(super) fn still_allows(&mut self, command: &[u8]) -> bool {
         self.login().is_none_or(|login| login.still_allows(command))
@@ -143,6 +151,9 @@ impl Conversation {
     pub fn check_named(&mut self, words: Words) -> Start<()> {
         let rights = &mut self.identity.login().expect("the caller checked").rights;
         rights.check_whole(words.args).inspect_err(|_| self.note_forbidden(words))?;
+        if (words.verb.is_data() && words.verb != Verb::Publish) || words.verb == Verb::Watch {
+            self.identity.check_database(self.database)?;
+        }
         // What waits in the pipeline must stay subject to the user who sent it.
         let changes_user = matches!(words.verb, Verb::Auth | Verb::Hello | Verb::Reset);
         Wait::ForEarlier.when(changes_user && (self.queue.has_plain() || !self.calls.is_empty()))
@@ -184,6 +195,26 @@ impl Conversation {
         true
     }
 
+    /// Whether a request that the client holds must not be sent any more.
+    #[cold]
+    pub fn must_withdraw(&mut self, purpose: Purpose, request: &[u8], may_have_run: bool) -> bool {
+        let is_the_users = match purpose {
+            Purpose::Batch(_) => true,
+            // The others wait for a commit, or finish what has begun on another shard.
+            Purpose::Call(id) => matches!(
+                self.calls.get(id).pending,
+                Pending::Run(_)
+                    | Pending::TokenCall(_)
+                    | Pending::Chain { .. }
+                    | Pending::LoneChain { .. }
+            ),
+            // What a pop may have taken must be found out, and put back.
+            Purpose::Fetch(_) => !may_have_run && BlockingHead::split(request).is_some(),
+            Purpose::Watch | Purpose::FetchCommit => false,
+        };
+        is_the_users && !self.identity.still_allows(request)
+    }
+
     pub fn acl(&mut self, turn: &Turn, subcommand: &[u8], args: &[&[u8]]) -> Start<Step> {
         if args.len() > MAX_ACL_ARGS {
             return Err(
@@ -193,7 +224,7 @@ impl Conversation {
         let args: Result<Vec<_>, _> =
             args.iter().map(|it| String::from_utf8(it.to_vec())).collect();
         let (args, users) = (args.map_err(|_| Refusal::syntax())?, &turn.shared.users);
-        let lines = match (Keyword::of(subcommand).bytes(), &args[..]) {
+        let lines: Vec<_> = match (Keyword::of(subcommand).bytes(), &args[..]) {
             (b"WHOAMI", []) => {
                 let name = self.user_name().to_owned();
                 self.reply().bulk(name);
@@ -204,7 +235,7 @@ impl Conversation {
                     .edit_users(turn, Edit::Set { name: name.clone(), rules: rules.into() });
             }
             (b"DELUSER", [_, ..]) => return self.edit_users(turn, Edit::Delete { names: args }),
-            (b"CAT", []) => CATEGORIES.map(str::to_owned).to_vec(),
+            (b"CAT", []) => categories().map(str::to_owned).collect(),
             (b"USERS", []) => [DEFAULT.to_owned()].into_iter().chain(users.names()).collect(),
             (b"LIST", []) => {
                 let named = users.names().into_iter().filter_map(|name| users.line(&name));

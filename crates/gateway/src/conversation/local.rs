@@ -151,10 +151,11 @@ impl Conversation {
             Some(Err(_)) => return Err(bad_version()),
         };
         let (mut options, mut name) = (args.get(1..).unwrap_or_default(), None);
+        let mut login = None;
         while let [option, rest @ ..] = options {
             options = match (Keyword::of(option).bytes(), rest) {
                 (b"AUTH", [user, password, rest @ ..]) => {
-                    self.check_password(turn, user, password)?;
+                    login = Some((user, password));
                     rest
                 }
                 (b"SETNAME", [given, rest @ ..]) => {
@@ -164,6 +165,8 @@ impl Conversation {
                 _ => return Err(Refusal::syntax()),
             };
         }
+        // As in Redis only the last counts, so one command costs one hash.
+        login.map_or(Ok(()), |(user, password)| self.check_password(turn, user, password))?;
         if self.identity.is_stranger() {
             return Err(Refusal::NoAuth);
         }

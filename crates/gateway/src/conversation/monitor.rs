@@ -3,6 +3,9 @@
 //! A line holds no secret. A command that is refused is not shown, since it may be a mistyped `AUTH`.
 //! Of the others, only those that are known to be harmless show their arguments. And since applications
 //! store tokens, whatever is long enough to be one is cut short, wherever it stands.
+//!
+//! A line is of the database that its command uses. After `SESSION BEGIN` a token may end a transaction,
+//! and bring its own database, so the lines of such a transaction wait for its `EXEC`.
 
 use std::fmt::Write;
 use std::time::Duration;
@@ -12,6 +15,7 @@ use tidemark_dpr::Time;
 
 use super::Conversation;
 use super::dispatch::Step;
+use super::tokens::decode;
 use crate::command::{Refusal, Start, Verb, Wait, Words, encode};
 use crate::thread::{MAX_WATCHERS, MonitorEvent, Turn, Watcher};
 
@@ -29,11 +33,25 @@ const MAX_KEY_BYTES: usize = 1024;
 const MAX_BASE64_RUN: usize = 48;
 /// This much of a token is only the id of its session.
 const SHOWN_OF_A_RUN: usize = 22;
+const MAX_QUEUED_LINES: usize = 128;
 const REDACTED: &[u8] = b"(redacted)";
 
 pub struct Monitor {
     watcher: Watcher,
     poll_at: Time,
+}
+
+/// What is shown of a command, but for its time and database.
+struct Shown {
+    words: String,
+    keys: Vec<Box<[u8]>>,
+}
+
+/// Those of the latest transaction.
+#[derive(Default)]
+pub struct QueuedLines {
+    lines: Vec<Shown>,
+    has_gap: bool,
 }
 
 impl Monitor {
@@ -103,7 +121,7 @@ impl Conversation {
 
     /// Call it for each command that has been started or answered.
     #[inline(always)]
-    pub fn note_taken(&self, turn: &Turn, args: &[&[u8]]) {
+    pub fn note_taken(&mut self, turn: &Turn, args: &[&[u8]]) {
         if turn.shared.monitors.want_commands(turn.now.time) {
             self.show_to_monitors(turn, Words::of(args));
         }
@@ -111,23 +129,48 @@ impl Conversation {
 
     #[cold]
     #[inline(never)]
-    fn show_to_monitors(&self, turn: &Turn, words: Words) {
+    fn show_to_monitors(&mut self, turn: &Turn, words: Words) {
         if words.args.is_empty() || matches!(words.verb, Verb::Monitor | Verb::Http) {
             return;
         }
-        let mut line = format!("{} [{} {}]", date(turn), self.database.number(), self.peer);
-        let mut command = words;
-        if words.has_token() && words.args.len() > 3 {
-            write_words(&mut line, &[words.args[0], words.args[1], REDACTED]);
-            command = Words::of(&words.args[3..]);
+        if self.transaction.is_some() && words.verb != Verb::Multi && !self.client.may_resend() {
+            let queued = self.queued_lines.get_or_insert_default();
+            queued.has_gap = queued.lines.len() == MAX_QUEUED_LINES;
+            return queued.lines.extend((!queued.has_gap).then(|| Shown::of(words)));
+        }
+        let database = match words.args.get(2).filter(|_| words.has_token()) {
+            Some(text) => {
+                turn.core.view().and_then(|_| decode(turn, text).ok()).map(|it| it.basis.database)
+            }
+            None => Some(self.database),
+        };
+        let Some(database) = database else { return };
+        let queued = self.queued_lines.take_if(|_| words.verb_to_run() == Verb::Exec);
+        let QueuedLines { lines, has_gap } = *queued.unwrap_or_default();
+        let event = |Shown { words, keys }| {
+            let line = format!("{} [{} {}]{words}", date(turn), database.number(), self.peer);
+            MonitorEvent::Command { line, database, keys }
+        };
+        let earlier = lines.into_iter().map(event).chain(has_gap.then_some(MonitorEvent::Gap));
+        for event in earlier.chain([event(Shown::of(words))]) {
+            turn.shared.monitors.add(turn.now.time, event);
+        }
+    }
+}
+
+impl Shown {
+    fn of(mut command: Words) -> Shown {
+        let mut words = String::new();
+        if command.has_token() && command.args.len() > 3 {
+            write_words(&mut words, &[command.args[0], command.args[1], REDACTED]);
+            command = Words::of(&command.args[3..]);
         }
         let shown = harmless_words(command);
-        write_words(&mut line, &command.args[..shown]);
+        write_words(&mut words, &command.args[..shown]);
         if shown < command.args.len() {
-            write_words(&mut line, &[REDACTED]);
+            write_words(&mut words, &[REDACTED]);
         }
-        let (database, keys) = (self.database, keys_of(command).unwrap_or_default());
-        turn.shared.monitors.add(turn.now.time, MonitorEvent::Command { line, database, keys });
+        Shown { words, keys: keys_of(command).unwrap_or_default() }
     }
 }
 

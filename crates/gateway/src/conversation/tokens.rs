@@ -119,6 +119,7 @@ impl Conversation {
             Err(refusal) => return Err(refusal.into()),
         };
         let database = token.basis.database;
+        self.identity.check_database(database)?;
         if is_whole_word(args[0]) {
             transaction = Some(Box::new(read_whole(turn.now.time, database, args)?));
         }

@@ -28,7 +28,7 @@ impl Conversation {
                 transaction.watched = self.watched.take();
                 let transaction =
                     if kind.is_empty() { transaction } else { transaction.into_chain() };
-                self.transaction = Some(Box::new(transaction));
+                (self.transaction, self.queued_lines) = (Some(Box::new(transaction)), None);
                 self.withdraw(Setup::Multi);
             }
             (Verb::Exec, []) => return Err(self.refuse_lone_exec()),

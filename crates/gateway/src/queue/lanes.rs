@@ -377,8 +377,15 @@ impl Lanes {
         if let Failure::TooLong(request) = &failure {
             self.forecast.note(request.reply_bytes(), parts);
         }
+        let (mut next, mut is_withdrawn) = (self.batches[id.0 as usize].first, false);
+        for _ in 0..parts {
+            let part = queue.part(next);
+            (is_withdrawn, next) = (is_withdrawn || part.is_forbidden, part.next);
+        }
         self.put_back(queue, id, |part| match &failure {
             Failure::Lost(_) => State::Queued,
+            // Its lane refuses the parts that are forbidden, and sends the others.
+            Failure::NotRun if is_withdrawn => State::Queued,
             Failure::TooLong(request)
                 if is_shared && request.reply_bytes() > MAX_SHARED_REPLY_BYTES =>
             {

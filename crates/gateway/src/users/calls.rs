@@ -1,10 +1,14 @@
 //! Commands as a user's rules name them: by name, by subcommand, and by category.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
+
 use tidemark_command::{Access, Keys, Spec};
 
 use crate::command::Verb;
 
-pub const CATEGORIES: [&str; 10] = [
+/// Those that follow from what a command does.
+const DERIVED: [&str; 10] = [
     "all",
     "read",
     "write",
@@ -16,6 +20,25 @@ pub const CATEGORIES: [&str; 10] = [
     "pubsub",
     "scripting",
 ];
+
+/// The other categories. Each line has one's name, and its commands as Valkey 9.1 lists them, with ours.
+static LISTED: LazyLock<BTreeMap<&str, BTreeSet<&str>>> = LazyLock::new(|| {
+    let lines = include_str!("listed-categories.txt").lines().filter_map(|it| it.split_once(' '));
+    lines.map(|(category, commands)| (category, commands.split(' ').collect())).collect()
+});
+
+/// Valkey's commands that do not exist here. A rule about one is no misspelling, and has no effect.
+const ABSENT: &str = "bgrewriteaof bgsave clusterscan commandlog debug dump failover lastsave lolwut migrate \
+    module move pfdebug pfselftest psync replconf replicaof restore restore-asking role save \
+    shutdown slaveof swapdb sync wait";
+
+pub fn categories() -> impl Iterator<Item = &'static str> {
+    DERIVED.into_iter().chain(LISTED.keys().copied())
+}
+
+pub fn is_absent(command: &str) -> bool {
+    ABSENT.split(' ').any(|it| it == command)
+}
 
 /// Those that a rule may name: ours, and also Valkey's, so that its files of users can be read.
 pub fn subcommands(command: &str) -> impl Iterator<Item = &'static str> + use<> {
@@ -77,6 +100,11 @@ impl Call<'_> {
         }
     }
 
+    /// Whether it changes or shows the keys of every database.
+    pub fn spans_databases(self) -> bool {
+        matches!(self.name, "flushall" | "hotkeys" | "slowlog")
+    }
+
     /// Whether its subcommand is one of these.
     fn has(self, subcommands: &str) -> bool {
         subcommands.split(' ').any(|it| it.as_bytes().eq_ignore_ascii_case(self.subcommand))
@@ -99,6 +127,12 @@ impl Call<'_> {
             "scripting" => {
                 is_any_of("script function") || self.spec.is_some_and(|it| it.keys == Keys::Script)
             }
+            _ if !DERIVED.contains(&category) => LISTED.get(category).is_some_and(|listed| {
+                match subcommands(self.name).find(|it| self.name != "multi" && self.has(it)) {
+                    Some(part) => listed.contains(&*format!("{}|{part}", self.name)),
+                    None => listed.contains(self.name),
+                }
+            }),
             _ if self.has("help") && subcommands(self.name).any(|it| it == "help") => false,
             "read" if self.name == "memory" => self.has("usage"),
             "read" => is_about_data().is_some_and(|spec| spec.access == Access::Read),
@@ -157,8 +191,18 @@ mod tests {
                 }
             }
         }
-        assert_eq!(VALKEY.lines().count(), CATEGORIES.len() - 1);
+        assert_eq!(VALKEY.lines().count(), DERIVED.len() - 1);
         // Here these remove what has been committed.
         assert_eq!(differences, ["@dangerous script|flush", "@dangerous function|flush"]);
+    }
+
+    #[test]
+    fn every_data_command_is_listed_as_fast_or_slow_and_none_as_absent() {
+        for spec in SPECS {
+            let subcommand = subcommands(spec.name).next().unwrap_or_default().as_bytes();
+            let call = Call { name: spec.name, subcommand, spec: Some(spec) };
+            assert_ne!(call.is_in("fast"), call.is_in("slow"), "{}", spec.name);
+        }
+        assert!(!command_names().any(is_absent));
     }
 }

@@ -1,13 +1,14 @@
 //! Checks a connection's commands against its user's rules.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
+use tidemark_command::chain::{self, Chain};
 use tidemark_command::permit::Permit;
 use tidemark_command::{Command, Database, Keys, SPECS, Topic, TopicKind, encode_command, glob};
 
 use super::calls::{Call, needs_no_login, subcommands};
-use super::rules::User;
+use super::rules::{User, databases};
 use crate::command::{
     Keyword, Refusal, Verb, Words, is_chain_word, is_whole_word, name_words, split_whole,
 };
@@ -15,19 +16,28 @@ use crate::command::{
 const LACKS_KEY: &str = "this user has no permissions to access one of the keys used as arguments";
 const LACKS_CHANNEL: &str =
     "this user has no permissions to access one of the channels used as arguments";
-const TOO_LONG: &str = "it would take too long to check these keys or channels against this user's \
-    patterns; send fewer or shorter ones";
+const TOO_LONG: &str = "it would take too long to check these commands, keys or channels against \
+    this user's rules; send fewer or shorter ones";
 /// What a [`Checker`] keeps allocated after a large command.
 const KEPT_BYTES: usize = 1024;
 /// Bounds the matching for one command, with all that it carries, to about a tenth of a second.
 const MAX_MATCH_STEPS: usize = 40_000_000;
-/// The same for each line of `MONITOR`, of which there are thousands a second.
+/// What trying one rule about commands counts as.
+const STEPS_PER_RULE: usize = 200;
+/// Bound the [`Checker::allowed_calls`].
+const MAX_KEPT_CALLS: usize = 32;
+const MAX_KEPT_WORD_BYTES: usize = 32;
+/// Bounds the matching for each line of `MONITOR`, of which there are thousands a second.
 const MAX_MONITOR_STEPS: usize = 10_000;
 
 pub struct Checker {
     user: Arc<User>,
     /// The data commands that the rules have been found to allow, by number.
     is_allowed: Vec<bool>,
+    /// The same for those whose first argument matters, each with that.
+    allowed_calls: Vec<(usize, Box<[u8]>)>,
+    /// A bit for each database that the user may use.
+    databases: OnceCell<u32>,
     encoded: Vec<u8>,
     permit: Option<Vec<u8>>,
 }
@@ -37,7 +47,9 @@ struct Budget(Cell<usize>);
 
 impl Checker {
     pub fn new(user: Arc<User>) -> Checker {
-        Checker { user, is_allowed: vec![false; SPECS.len()], encoded: Vec::new(), permit: None }
+        let (allowed_calls, databases, encoded, permit) = Default::default();
+        let is_allowed = vec![false; SPECS.len()];
+        Checker { user, is_allowed, allowed_calls, databases, encoded, permit }
     }
 
     pub fn are_those_of(&self, user: &User) -> bool {
@@ -71,7 +83,23 @@ impl Checker {
         if let Some(&[key, _]) = name_words(command) {
             self.check_within(&[b"set", key, b""], &budget)?;
         }
-        split_whole(command).try_for_each(|inner| self.check_within(inner?, &budget).map(drop))
+        // A longer chain is refused as it is read.
+        let most = if is_chain_word(kind) { chain::MAX_COMMANDS } else { usize::MAX };
+        let mut steps = split_whole(command).take(most);
+        steps.try_for_each(|inner| self.check_within(inner?, &budget).map(drop))
+    }
+
+    /// For the database that a command really uses, which a token or an earlier `SELECT` may have chosen.
+    #[inline]
+    pub fn check_database(&self, database: Database) -> Result<(), Refusal> {
+        let bit = |it: Database| 1 << it.number();
+        let usable = || databases().filter(|&it| self.user.may_use(it)).map(bit).sum();
+        if database.is_sharded() || self.databases.get_or_init(usable) & bit(database) != 0 {
+            return Ok(());
+        }
+        Err(Refusal::NoPermission(format!(
+            "this user has no permissions to select database {database}"
+        )))
     }
 
     /// For a command that only carries others, and so needs no rule to allow it.
@@ -90,7 +118,8 @@ impl Checker {
     /// Judges a command in the form in which a shard is to get it.
     pub fn still_allows(&mut self, command: Command) -> bool {
         let budget = Budget::new();
-        command.annex().permit().is_none_or(|earlier| self.permit().includes(earlier))
+        (command.database().is_internal() || self.check_database(command.database()).is_ok())
+            && command.annex().permit().is_none_or(|earlier| self.permit().includes(earlier))
             && std::iter::once(command).chain(command.nested()).all(|it| match it.spec().name {
                 // These have the gateway's own arguments, and neither read nor change a value.
                 "exec" | "watch" | "unwatch" => true,
@@ -101,6 +130,12 @@ impl Checker {
                     self.check_parsed(&args, Some(it), &budget).is_ok()
                 }
             })
+    }
+
+    pub fn still_allows_chain(&mut self, chain: Chain) -> bool {
+        self.check_implied("chain", b"").is_ok()
+            && chain.name().is_none_or(|name| self.check(&[b"set", name.key(), b""]).is_ok())
+            && chain.steps().all(|step| self.still_allows(step.command))
     }
 
     fn check_within(&mut self, args: &[&[u8]], budget: &Budget) -> Result<bool, Refusal> {
@@ -126,7 +161,7 @@ impl Checker {
             return Ok(false);
         }
         if !command.is_some_and(|it| self.is_allowed[usize::from(it.number())]) {
-            self.check_name(args, command)?;
+            self.check_name(args, command, budget)?;
         }
         let rest = args[1..].iter().copied();
         match (verb, command) {
@@ -146,20 +181,36 @@ impl Checker {
         Ok(command.is_some_and(|it| it.spec().keys == Keys::Script))
     }
 
-    fn check_name(&mut self, args: &[&[u8]], command: Option<Command>) -> Result<(), String> {
+    fn check_name(
+        &mut self,
+        args: &[&[u8]],
+        command: Option<Command>,
+        budget: &Budget,
+    ) -> Result<(), String> {
+        let subcommand = args.get(1).copied().unwrap_or_default();
+        let number = command.map(|it| usize::from(it.number()));
+        if self.allowed_calls.iter().any(|it| Some(it.0) == number && *it.1 == *subcommand) {
+            return Ok(());
+        }
+        budget.spend(STEPS_PER_RULE * (1 + self.user.command_rules()))?;
         // A verb is found only by its exact letters.
         let verb = String::from_utf8_lossy(args[0]).to_ascii_lowercase();
         let spec = command.map(Command::spec);
         let name = spec.map_or(&*verb, |spec| spec.name);
-        let call = Call { name, subcommand: args.get(1).copied().unwrap_or_default(), spec };
+        let call = Call { name, subcommand, spec };
         let may_run = match name {
             // A client cannot find its way without these, and they tell nothing about the data.
             "cluster" | "asking" | "session" => !self.user.is_kept_from(call),
             _ => needs_no_login(name) || self.user.may_run(call),
         };
         let has_parts = || subcommands(name).next().or(self.user.parts_of(name).next()).is_some();
-        if let Some(command) = command.filter(|_| may_run && !has_parts()) {
-            self.is_allowed[usize::from(command.number())] = true;
+        match number.filter(|_| may_run) {
+            Some(number) if !has_parts() => self.is_allowed[number] = true,
+            Some(number) if subcommand.len() <= MAX_KEPT_WORD_BYTES => {
+                self.allowed_calls.truncate(MAX_KEPT_CALLS - 1);
+                self.allowed_calls.insert(0, (number, subcommand.into()));
+            }
+            _ => {}
         }
         may_run.then_some(()).ok_or_else(|| lacks_command(name))
     }
@@ -194,11 +245,8 @@ impl Checker {
 
     /// Whether `MONITOR` may show it a command that names these keys. One that names none may be about anything.
     pub fn may_see(&self, database: Database, keys: &[Box<[u8]>]) -> bool {
-        let may_select = |number: String| {
-            self.user.may_run(Call { name: "select", subcommand: number.as_bytes(), spec: None })
-        };
         match keys {
-            _ if !database.is_sharded() && !may_select(database.to_string()) => false,
+            _ if self.check_database(database).is_err() => false,
             [] => self.user.may_read_all_keys() && self.user.channel_patterns().any(|it| it == "*"),
             _ => {
                 let budget = Budget(Cell::new(MAX_MONITOR_STEPS));

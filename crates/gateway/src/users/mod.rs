@@ -17,9 +17,10 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, OnceLock, RwLock};
 
 use tidemark_command::Command;
+use tidemark_command::chain::Chain;
 use tidemark_proto::BlockingHead;
 
-pub use self::calls::CATEGORIES;
+pub use self::calls::categories;
 use self::checker::Checker;
 pub use self::file::{Edit, UserFile};
 use self::rules::User;
@@ -96,7 +97,7 @@ impl Users {
 
     fn find(&self, name: &str) -> Option<(Arc<User>, u64)> {
         let (file, since) = &*self.file.read().unwrap();
-        file.0.get(name).cloned().zip(since.get(name).copied())
+        file.users.get(name).cloned().zip(since.get(name).copied())
     }
 
     pub(crate) fn names(&self) -> Vec<String> {
@@ -122,20 +123,28 @@ impl Users {
 impl Login {
     /// Whether a request that passed its check when it came may still be sent.
     pub fn still_allows(&mut self, request: &[u8]) -> bool {
+        if !self.have_rights_changed {
+            return true;
+        }
+        if let Ok(chain) = Chain::parse(request) {
+            return self.rights.still_allows_chain(chain);
+        }
         let mut unread = BlockingHead::split(request).map_or(request, |(_, command)| command);
-        // A chain is no command. It is sent again only for its reply.
         let mut commands = std::iter::from_fn(|| {
             Command::parse(unread).ok().map(|(command, rest)| {
                 unread = rest;
                 command
             })
         });
-        !self.have_rights_changed || commands.all(|command| self.rights.still_allows(command))
+        commands.all(|command| self.rights.still_allows(command))
     }
 
     pub fn refresh(&mut self, users: &Users) -> Change {
         match users.find(&self.name).filter(|&(_, since)| since == self.since) {
-            None => Change::Deleted,
+            None => {
+                (self.rights, self.have_rights_changed) = (Checker::new(Arc::default()), true);
+                Change::Deleted
+            }
             Some((user, _)) if self.rights.are_those_of(&user) => Change::None,
             Some((user, _)) => {
                 (self.rights, self.have_rights_changed) = (Checker::new(user), true);

@@ -3,10 +3,10 @@
 use std::fmt;
 
 use ring::digest::{SHA256, digest};
-use tidemark_command::SPECS;
 use tidemark_command::permit::{Permit, Rule};
+use tidemark_command::{Database, SPECS};
 
-use super::calls::{CATEGORIES, Call, needs_no_login, subcommands};
+use super::calls::{Call, categories, is_absent, needs_no_login, subcommands};
 use crate::command::command_names;
 
 const MAX_RULES: usize = 1024;
@@ -32,7 +32,13 @@ struct KeyPattern {
 
 /// Whether it stays one word in the file of users.
 pub fn is_one_word(text: &str) -> bool {
-    (1..=MAX_WORD_BYTES).contains(&text.len()) && !text.contains(char::is_whitespace)
+    (1..=MAX_WORD_BYTES).contains(&text.len())
+        && !text.contains(|c: char| c.is_whitespace() || c == '\0')
+}
+
+/// Those that clients can select.
+pub fn databases() -> impl Iterator<Item = Database> {
+    (0..Database::COUNT).filter_map(Database::new)
 }
 
 fn hash(password: &[u8]) -> String {
@@ -50,7 +56,9 @@ impl User {
     pub fn apply(&mut self, rule: &str) -> Result<(), String> {
         let (first, rest) = rule.split_at(rule.chars().next().map_or(0, char::len_utf8));
         if !matches!(first, ">" | "<") && !is_one_word(rule) {
-            return Err(format!("a rule must be one word of at most {MAX_WORD_BYTES} bytes"));
+            return Err(format!(
+                "a rule must be one word of at most {MAX_WORD_BYTES} bytes, none of them zero"
+            ));
         }
         let is_hash = rest.len() == 64 && rest.bytes().all(|byte| byte.is_ascii_hexdigit());
         let keys = |glob: &str, allows_writes| KeyPattern { glob: glob.to_owned(), allows_writes };
@@ -105,8 +113,13 @@ impl User {
     fn add_command_rule(&mut self, allows: bool, target: &str) -> Result<(), String> {
         match target.strip_prefix('@') {
             Some("all") => self.commands.clear(),
-            Some(category) if CATEGORIES.contains(&category) => {}
-            Some(_) => return Err(format!("the categories are {}", CATEGORIES.join(", "))),
+            Some(category) if categories().any(|it| it == category) => {}
+            Some(_) => {
+                return Err(format!(
+                    "the categories are {}",
+                    Vec::from_iter(categories()).join(", ")
+                ));
+            }
             None => check_target(allows, target)?,
         }
         self.commands.retain(|(_, earlier)| earlier != target);
@@ -137,6 +150,27 @@ impl User {
 
     pub fn may_run(&self, call: Call) -> bool {
         self.last_rule_about(call).is_some_and(|&(allows, _)| allows)
+            && (!call.spans_databases() || databases().all(|it| self.may_use(it)))
+    }
+
+    /// Every connection begins in database 0, so nobody can be kept from that.
+    pub fn may_use(&self, database: Database) -> bool {
+        let number = database.number().to_string();
+        database.is_sharded()
+            || self.may_run(Call { name: "select", subcommand: number.as_bytes(), spec: None })
+    }
+
+    pub fn command_rules(&self) -> usize {
+        self.commands.len()
+    }
+
+    /// Whether it is on, and nothing is forbidden to it.
+    pub fn is_unlimited(&self) -> bool {
+        self.is_on
+            && self.key_patterns(true).any(|it| it == "*")
+            && self.channel_patterns().any(|it| it == "*")
+            && self.commands.first().is_some_and(|(_, target)| target == "@all")
+            && self.commands.iter().all(|&(allows, _)| allows)
     }
 
     /// Whether it is forbidden by some other rule than `-@all`.
@@ -183,6 +217,9 @@ impl User {
 fn check_target(allows: bool, target: &str) -> Result<(), String> {
     let (name, part) = target.split_once('|').map_or((target, None), |(a, b)| (a, Some(b)));
     // Forbidding a command that does not exist is harmless, unless it is a misspelling.
+    if is_absent(name) {
+        return Ok(());
+    }
     if !command_names().any(|it| it == name) {
         return Err("there is no command of that name".to_owned());
     }
@@ -230,6 +267,7 @@ mod tests {
             format!("user game on nopass sanitize-payload {rules} {databases} +@all -@dangerous")
         };
         assert!(UserFile::parse(&line("alldbs")).is_ok());
+        assert!(UserFile::parse(&line("+@string -@keyspace -debug +module|list")).is_ok());
         for limit in ["db=1,2", "resetdbs"] {
             let refusal = UserFile::parse(&line(limit)).err().unwrap().to_string();
             assert!(refusal.contains("+select|N"), "{refusal}");

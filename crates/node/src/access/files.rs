@@ -4,125 +4,126 @@
 //! its name, both passwords are good. Renaming it over the first ends the old one.
 //!
 //! An editor may empty or remove a file for a moment, so a change counts only once it has been read
-//! twice. A file that is missing or has a mistake in it changes nothing, and is reported in the log.
+//! twice. A file that is missing or has a mistake in it changes nothing, and is named in the log and the status.
 
-use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tidemark_gateway::{Edit, UserFile};
-use tidemark_runtime::{Pems, TextFile, TlsFiles};
+use tidemark_runtime::{Pems, TlsFiles};
 
-use super::{Edited, Publisher, spawn, tls_sets};
+use super::{Kind, Publisher, spawn, tls_sets};
 use crate::cluster::{password_in, read_secret, reveals};
-use crate::{Cluster, NodeError, up};
+use crate::{Cluster, NodeError};
 
 const READ_EVERY: Duration = Duration::from_millis(200);
 /// A file that keeps changing is read ever sooner, down to this, until two readings agree.
-const MIN_READING_GAP: Duration = Duration::from_millis(1);
-/// Another node that shares the file of users may have been paused while it held the lock.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const MIN_READING_GAP: Duration = Duration::from_millis(1);
+const CERTIFICATE_CHECKS: [fn(&TlsFiles, &Pems) -> std::io::Result<()>; 2] =
+    [TlsFiles::check_for_node, TlsFiles::check_for_client];
 
-/// Refuses a start with a file of users that is missing or has a mistake.
-pub(crate) fn check(cluster: &Cluster) -> Result<(), NodeError> {
-    let users = UsersFile::of(cluster, &Publisher::default());
-    users.map(|it| it.read()).transpose().map(drop).map_err(NodeError::Invalid)
+/// Refuses the certificates that a running node would pass over.
+pub(crate) fn check_certificates(cluster: &Cluster) -> Result<(), NodeError> {
+    for (files, check) in tls_sets(cluster).into_iter().zip(CERTIFICATE_CHECKS) {
+        files.iter().try_for_each(|files| check(files, &files.read()?))?;
+    }
+    Ok(())
 }
 
-/// Call it once in a supervisor. What it gives has the first reading of every file.
-pub(crate) fn follow_files(cluster: &Cluster) -> Result<Publisher, NodeError> {
-    let (publisher, security) = (Publisher::new(cluster.is_local), cluster.security());
+/// Publishes the first reading of the passwords and certificates, and then every change.
+pub(super) fn follow_files(cluster: &Cluster, publisher: &Publisher) -> Result<(), NodeError> {
+    let security = cluster.security();
     if let Some(path) = cluster.config.password_file.clone() {
         publisher.publish(|it| it.passwords.extend(security.password));
         let read = move || read_passwords(&path, security.peer_secret.as_ref());
-        follow("passwords", publisher.clone(), read, |publisher, passwords| {
+        follow(Kind::Passwords, publisher.clone(), read, |publisher, passwords| {
             publisher.publish(|it| it.passwords.clone_from(passwords));
             Ok(())
         })?;
     }
-    let checks = [TlsFiles::check_for_node, TlsFiles::check_for_client];
-    for (set, (files, check)) in tls_sets(cluster).into_iter().zip(checks).enumerate() {
+    for (set, (files, check)) in tls_sets(cluster).into_iter().zip(CERTIFICATE_CHECKS).enumerate() {
         let Some(files) = files else { continue };
         let source = files.clone();
         let take = move |publisher: &Publisher, files: &TlsFiles, pems: &Pems| {
             files.stand_in(pems.clone());
             publisher.publish(|it| it.certificates[set] = Some(pems.clone()));
         };
-        take(&publisher, &files, &files.read()?);
+        take(publisher, &files, &files.read()?);
         let read = move || source.read().map_err(|error| error.to_string());
-        follow("certificates", publisher.clone(), read, move |publisher, pems| {
+        follow(Kind::Certificates(set), publisher.clone(), read, move |publisher, pems| {
             check(&files, pems)
                 .map(|()| take(publisher, &files, pems))
                 .map_err(|error| error.to_string())
         })?;
     }
-    if let Some(users) = UsersFile::of(cluster, &publisher) {
-        users.read().and_then(|text| users.publish(&text)).map_err(NodeError::Invalid)?;
-        spawn("users", move || users.follow())?;
-    }
-    Ok(publisher)
+    Ok(())
 }
 
 fn follow<T: Clone + PartialEq + Send + 'static>(
-    name: &str,
+    kind: Kind,
     publisher: Publisher,
     read: impl Fn() -> Result<T, String> + Send + 'static,
     take: impl Fn(&Publisher, &T) -> Result<(), String> + Send + 'static,
 ) -> std::io::Result<()> {
     let mut readings = Readings::new(read());
-    readings.offer(&publisher, |it| take(&publisher, it));
-    spawn(name, move || {
+    readings.offer(&publisher, kind, |it| take(&publisher, it));
+    spawn("access-files", move || {
         loop {
             thread::sleep(readings.gap());
             readings.add(read());
-            readings.offer(&publisher, |it| take(&publisher, it));
+            readings.offer(&publisher, kind, |it| take(&publisher, it));
         }
     })
 }
 
 /// Successive readings of a file.
-struct Readings<T> {
+pub(super) struct Readings<T> {
     latest: Result<T, String>,
     /// How many in a row have differed from the one before.
     changes: u32,
     taken: Option<T>,
-    is_reported: bool,
 }
 
 impl<T: Clone + PartialEq> Readings<T> {
     fn new(first: Result<T, String>) -> Self {
-        Readings { latest: first, changes: 0, taken: None, is_reported: false }
+        Readings { latest: first, changes: 0, taken: None }
     }
 
-    fn after(taken: T) -> Self {
+    pub fn after(taken: T) -> Self {
         Readings { taken: Some(taken.clone()), ..Readings::new(Ok(taken)) }
     }
 
-    fn add(&mut self, reading: Result<T, String>) {
+    pub fn add(&mut self, reading: Result<T, String>) {
         self.changes = if reading == self.latest { 0 } else { self.changes.saturating_add(1) };
-        self.is_reported &= self.changes == 0;
         self.latest = reading;
     }
 
     /// How long to wait before the next.
-    fn gap(&self) -> Duration {
+    pub fn gap(&self) -> Duration {
         (READ_EVERY / 4u32.saturating_pow(self.changes.saturating_sub(1))).max(MIN_READING_GAP)
     }
 
     /// Offers the latest, if it is steady and new. One that is refused is offered again each time,
     /// since a certificate may only have come before its date.
-    fn offer(&mut self, publisher: &Publisher, take: impl Fn(&T) -> Result<(), String>) {
+    pub fn offer(
+        &mut self,
+        publisher: &Publisher,
+        kind: Kind,
+        take: impl Fn(&T) -> Result<(), String>,
+    ) {
         let reading = self.latest.as_ref().map_err(String::clone);
-        if self.changes > 0 || reading.as_ref().is_ok_and(|&it| Some(it) == self.taken.as_ref()) {
+        if self.changes > 0 {
             return;
         }
-        match reading.and_then(|it| take(it).map(|()| it)) {
-            Ok(taken) => self.taken = Some(taken.clone()),
-            Err(_) if std::mem::replace(&mut self.is_reported, true) => {}
-            Err(why) => publisher.report_mistake(why),
-        }
+        let outcome = reading.and_then(|it| {
+            if Some(it) != self.taken.as_ref() {
+                take(it)?;
+                self.taken = Some(it.clone());
+            }
+            Ok(())
+        });
+        publisher.note_mistake(kind, outcome.err());
     }
 }
 
@@ -148,82 +149,6 @@ fn read_passwords(path: &Path, peer_secret: Option<&String>) -> Result<Vec<Strin
     Ok(passwords)
 }
 
-struct UsersFile {
-    path: PathBuf,
-    /// Whether the config names it. That of `up` does not exist until it has a user.
-    is_named: bool,
-    publisher: Publisher,
-}
-
-impl UsersFile {
-    fn of(cluster: &Cluster, publisher: &Publisher) -> Option<UsersFile> {
-        let (path, is_named) = (cluster.acl_file()?, cluster.config.acl_file.is_some());
-        Some(UsersFile { path, is_named, publisher: publisher.clone() })
-    }
-
-    fn follow(&self) {
-        let from_now = || Readings::after(self.publisher.credentials().users.clone());
-        let mut readings = from_now();
-        let mut due = Instant::now() + readings.gap();
-        loop {
-            let time_left = due.saturating_duration_since(Instant::now());
-            if let Some((asker, edit)) = self.publisher.next_edit(time_left) {
-                let edited = self.edit(&edit).inspect(|_| readings = from_now());
-                self.publisher.answer(asker, edited);
-            }
-            if time_left.is_zero() {
-                readings.add(self.read());
-                readings.offer(&self.publisher, |text| self.publish(text));
-                due = Instant::now() + readings.gap();
-            }
-        }
-    }
-
-    /// Gives a text that parses.
-    fn read(&self) -> Result<String, String> {
-        let may_be_absent = !self.is_named && self.publisher.credentials().users_since.is_empty();
-        let text = match TextFile::read(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound && may_be_absent => Ok(String::new()),
-            text => text.map_err(NodeError::file("read the users in", &self.path)),
-        };
-        let (text, path) = (text.map_err(|error| error.to_string())?, self.path.display());
-        UserFile::parse(&text).map_err(|why| format!("{path}, {why}; correct it"))?;
-        Ok(text)
-    }
-
-    fn publish(&self, text: &str) -> Result<(), String> {
-        let file = UserFile::parse(text)?;
-        self.publisher.publish(|it| {
-            let since = |name| it.users_since.get(name).copied().unwrap_or(it.revision);
-            it.users_since = file.names().map(|name| (name.to_owned(), since(name))).collect();
-            text.clone_into(&mut it.users);
-        });
-        Ok(())
-    }
-
-    fn edit(&self, edit: &Edit) -> Edited {
-        let path = self.path.canonicalize().unwrap_or(self.path.clone());
-        let _lock =
-            lock_beside(&path).map_err(|it| NodeError::file("lock", &path)(it).to_string())?;
-        let (text, deleted) = edit.apply(&self.read()?)?;
-        up::save(&path, &text, 0o600).map_err(|error| error.to_string())?;
-        self.publish(&text).map(|()| deleted)
-    }
-}
-
-/// The file is replaced whole, so it is its directory that nodes which share it lock.
-fn lock_beside(path: &Path) -> std::io::Result<File> {
-    let (dir, began) = (File::open(path.parent().unwrap_or(path))?, Instant::now());
-    loop {
-        match dir.try_lock() {
-            Err(TryLockError::WouldBlock) if began.elapsed() < LOCK_TIMEOUT => {
-                thread::sleep(MIN_READING_GAP);
-            }
-            locked => return Ok(locked.map(|()| dir)?),
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::fs;
@@ -235,7 +160,7 @@ mod tests {
         let mut readings = Readings::after("a");
         let mut taken_after = |reading| {
             readings.add(reading);
-            readings.offer(&Publisher::default(), |_| Ok(()));
+            readings.offer(&Publisher::default(), Kind::Users, |_| Ok(()));
             readings.taken
         };
         let mistake = || Err("mistake".to_owned());
@@ -274,7 +199,7 @@ mod tests {
                 now += readings.gap();
                 assert!(now < Duration::from_secs(1), "{change_every_ms} ms");
                 readings.add(Ok(now.as_millis() / change_every_ms));
-                readings.offer(&Publisher::default(), |_| Ok(()));
+                readings.offer(&Publisher::default(), Kind::Users, |_| Ok(()));
             }
         }
     }

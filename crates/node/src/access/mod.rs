@@ -3,27 +3,111 @@
 //! Only the supervisor reads those [`files`], and it keeps the last good contents of each: the
 //! [`Credentials`]. A child gets them with its orders, before it listens, and then every change over a
 //! socket from the [`Publisher`]. A child's `ACL SETUSER` or `ACL DELUSER` goes back over that socket,
-//! and is answered once every process that admits clients has the result.
+//! and is answered once every process that admits clients has the result, on [every node](editor).
 
+mod editor;
 mod files;
+mod ledger;
+mod peers;
 mod publisher;
 mod subscriber;
+mod users;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 
+use hyper::Request;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tidemark_dpr::NodeId;
 use tidemark_gateway::Edit;
-use tidemark_runtime::{Pems, TlsFiles};
+use tidemark_runtime::{Pems, TextFile, TlsFiles};
 
-pub(crate) use self::files::{check, follow_files};
+use self::editor::Editor;
+pub(crate) use self::files::check_certificates;
 pub(crate) use self::publisher::{Publisher, Subscription};
 pub(crate) use self::subscriber::{SHARED, subscribe};
-use crate::Cluster;
+use self::users::UsersFile;
+pub(crate) use self::users::check_users;
+use crate::{Cluster, NodeError};
 
 const MAX_WAITING_EDITS: usize = 256;
+
+/// A supervisor's hold on all of this.
+#[derive(Clone, Default)]
+pub(crate) struct Access {
+    pub publisher: Publisher,
+    editor: Option<Arc<Editor>>,
+    digest_key: [u8; 32],
+}
+
+/// What a supervisor tells `status`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessStatus {
+    /// Of the users and passwords in force. Nobody without the peer secret can test a guess against it.
+    pub digest: String,
+    /// Why it refuses its files of users and passwords, so that the old ones still let people in.
+    pub mistakes: Vec<String>,
+    pub certificate_mistakes: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Passwords,
+    Users,
+    /// Of one of the [`tls_sets`].
+    Certificates(usize),
+}
+
+impl Access {
+    /// Call it once in a supervisor. It then has the first reading of every file, and calls `on_change`
+    /// whenever its status may have changed.
+    pub fn start(
+        cluster: &Arc<Cluster>,
+        node: NodeId,
+        on_change: impl Fn() + Send + 'static,
+    ) -> Result<Access, NodeError> {
+        let publisher = Publisher::new(cluster.is_local, Box::new(on_change));
+        files::follow_files(cluster, &publisher)?;
+        let file = UsersFile::open(cluster, &publisher)?;
+        let editor = file.map(|it| Arc::new(Editor::new(cluster, node, it, publisher.clone())));
+        for job in [Editor::follow_file, Editor::serve_edits, Editor::keep_up] {
+            editor.clone().map(|editor| spawn("access-users", move || job(&editor))).transpose()?;
+        }
+        Ok(Access { publisher, editor, digest_key: cluster.derived_key("tidemark access digest") })
+    }
+
+    /// Takes the changes of users that were made while it was stopped. Call it before any child starts,
+    /// but only once the other nodes can reach this one, so that no change falls between.
+    pub fn catch_up(&self) {
+        self.editor.iter().for_each(|editor| editor.catch_up(usize::MAX));
+    }
+
+    /// For another node's request about users.
+    pub fn answer(&self, request: &Request<()>) -> Result<String, String> {
+        self.editor.as_ref().ok_or("it has no `acl_file`")?.answer(request)
+    }
+
+    pub fn status(&self) -> AccessStatus {
+        let credentials = self.publisher.credentials();
+        let typed =
+            credentials.passwords.iter().filter_map(|it| TextFile(it.clone()).password().ok());
+        let admitted = (BTreeSet::from_iter(typed), &credentials.lines);
+        let text = serde_json::to_vec(&admitted).expect("plain data");
+        let digest = blake3::keyed_hash(&self.digest_key, &text).to_hex()[..16].into();
+        let mut status =
+            AccessStatus { digest, mistakes: Vec::new(), certificate_mistakes: Vec::new() };
+        for (kind, why) in self.publisher.mistakes() {
+            match kind {
+                Kind::Passwords | Kind::Users => status.mistakes.push(why),
+                Kind::Certificates(_) => status.certificate_mistakes.push(why),
+            }
+        }
+        status
+    }
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Credentials {
@@ -33,6 +117,9 @@ pub(crate) struct Credentials {
     passwords: Vec<String>,
     /// The text of their file, which parses.
     users: String,
+    /// Each of them in its standard form. Only the supervisor has this.
+    #[serde(skip)]
+    lines: BTreeMap<String, String>,
     /// The revision that made each user. It tells one from an earlier one of its name.
     users_since: BTreeMap<String, u64>,
     /// What the files of each of the [`tls_sets`] hold.
@@ -44,7 +131,7 @@ type Edited = Result<usize, String>;
 
 #[derive(Serialize, Deserialize)]
 enum ToChild {
-    Credentials(std::sync::Arc<Credentials>),
+    Credentials(Arc<Credentials>),
     /// Answers the edit with this number.
     Edited(u64, Edited),
     /// For it to log.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tidemark_gateway::Edit;
 
-use super::{Credentials, Edited, ToChild, ToSupervisor, receive, send, spawn};
+use super::{Credentials, Edited, Kind, ToChild, ToSupervisor, receive, send, spawn};
 
 #[derive(Clone, Default)]
 pub(crate) struct Publisher(Arc<(Mutex<State>, Condvar)>);
@@ -38,6 +38,18 @@ struct State {
     logs_through_child: bool,
     /// Each child bounds how many of its own are unanswered.
     edits: VecDeque<(Asker, Edit)>,
+    /// Why each kind of file is being refused.
+    mistakes: BTreeMap<Kind, String>,
+    /// Hears of each change to the credentials or the mistakes.
+    on_change: Option<Box<dyn Fn() + Send>>,
+}
+
+impl State {
+    /// The newest revision that every process which admits clients has.
+    fn taken_by_all(&self) -> u64 {
+        let taken = self.children.values().filter(|it| it.admits_clients).map(|it| it.taken);
+        taken.min().unwrap_or(self.credentials.revision)
+    }
 }
 
 struct Child {
@@ -50,12 +62,28 @@ struct Child {
 }
 
 impl Publisher {
-    pub(super) fn new(logs_through_child: bool) -> Publisher {
-        let state = State { logs_through_child, ..State::default() };
+    pub(super) fn new(logs_through_child: bool, on_change: Box<dyn Fn() + Send>) -> Publisher {
+        let state = State { logs_through_child, on_change: Some(on_change), ..State::default() };
         Publisher(Arc::new((Mutex::new(state), Condvar::new())))
     }
 
-    pub(super) fn report_mistake(&self, why: String) {
+    pub(super) fn mistakes(&self) -> BTreeMap<Kind, String> {
+        self.lock().mistakes.clone()
+    }
+
+    /// `None` if the files of this kind are in force. A new mistake is logged.
+    pub(super) fn note_mistake(&self, kind: Kind, why: Option<String>) {
+        let mut state = self.lock();
+        let earlier = state.mistakes.remove(&kind);
+        state.mistakes.extend(why.clone().map(|why| (kind, why)));
+        if earlier == why {
+            return;
+        }
+        state.on_change.iter().for_each(|tell| tell());
+        drop(state);
+        // One about a certificate may give the time, and so be new at each reading.
+        let is_repeat = earlier.is_some() && matches!(kind, Kind::Certificates(_));
+        let Some(why) = why.filter(|_| !is_repeat) else { return };
         let text = format!("{why}; until then nothing changes");
         tracing::error!("{text}");
         self.update(|state| {
@@ -84,6 +112,7 @@ impl Publisher {
             let credentials = Arc::make_mut(&mut state.credentials);
             credentials.revision += 1;
             change(credentials);
+            state.on_change.iter().for_each(|tell| tell());
         });
     }
 
@@ -121,23 +150,30 @@ impl Publisher {
     fn next_for(&self, id: u64) -> Option<ToChild> {
         let mut state = self.lock();
         loop {
+            let with_all = state.taken_by_all();
             let State { credentials, children, .. } = &mut *state;
-            let with_all =
-                children.values().filter(|it| it.admits_clients).map(|it| it.taken).min();
             let child = children.get_mut(&id)?;
             if std::mem::replace(&mut child.sent, credentials.revision) < credentials.revision {
                 return Some(ToChild::Credentials(credentials.clone()));
             }
-            if child.answers.front().is_some_and(|&(revision, _)| Some(revision) <= with_all) {
+            if child.answers.front().is_some_and(|&(revision, _)| revision <= with_all) {
                 return child.answers.pop_front().map(|(_, answer)| answer);
             }
             state = self.0.1.wait(state).expect("nobody panics with it");
         }
     }
 
-    pub(super) fn next_edit(&self, timeout: Duration) -> Option<(Asker, Edit)> {
-        let waited = self.0.1.wait_timeout_while(self.lock(), timeout, |it| it.edits.is_empty());
-        waited.expect("nobody panics with it").0.edits.pop_front()
+    pub(super) fn next_edit(&self) -> (Asker, Edit) {
+        let waited = self.0.1.wait_while(self.lock(), |it| it.edits.is_empty());
+        waited.expect("nobody panics with it").edits.pop_front().expect("it was waited for")
+    }
+
+    /// Returns whether all came to have what has been published so far.
+    pub(super) fn await_all_taken(&self, timeout: Duration) -> bool {
+        let revision = self.credentials().revision;
+        let waited =
+            self.0.1.wait_timeout_while(self.lock(), timeout, |it| it.taken_by_all() < revision);
+        !waited.expect("nobody panics with it").1.timed_out()
     }
 
     /// The answer leaves once all have what has been published so far.

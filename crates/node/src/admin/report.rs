@@ -28,6 +28,8 @@ pub struct Report {
     pub status: Option<ClusterStatus>,
     /// Empty if and only if the cluster is healthy.
     pub problems: Vec<String>,
+    /// How many of them put no data at risk, and may be what a restart is to mend.
+    lesser_problems: usize,
 }
 
 impl Report {
@@ -105,9 +107,12 @@ impl Report {
         if problems.is_empty() && !status.as_ref().is_ok_and(|status| status.healthy) {
             problems.push("the coordinator is still settling the shards".into());
         }
-        problems.extend(status.iter().flat_map(|it| &it.full_workers).map(memory_problem));
+        let full_workers = status.iter().flat_map(|it| &it.full_workers).map(memory_problem);
+        let lesser = Vec::from_iter(full_workers.chain(access_problems(&processes)));
+        let lesser_problems = lesser.len();
+        problems.extend(lesser);
         let missing_processes = processes.extract_if(.., |it| it.state == State::Gone).collect();
-        Report { processes, missing_processes, status: status.ok(), problems }
+        Report { processes, missing_processes, status: status.ok(), problems, lesser_problems }
     }
 
     pub fn is_healthy(&self) -> bool {
@@ -115,9 +120,9 @@ impl Report {
     }
 
     /// What a start, a restart or an upgrade waits for. A full worker puts no data at risk, and
-    /// those may be how its limit is raised.
+    /// those may be how its limit is raised. Likewise they may be how nodes come to have the same users.
     pub fn is_healthy_but_for_memory(&self) -> bool {
-        self.status.as_ref().is_some_and(|it| it.full_workers.len() == self.problems.len())
+        self.status.is_some() && self.lesser_problems == self.problems.len()
     }
 
     pub fn shards(&self) -> &[ShardStatus] {
@@ -151,7 +156,11 @@ impl Report {
         };
         let archive = self.archive().and_then(|it| it.problem.as_ref());
         let archive = archive.map(|problem| format!("the archive falls behind: {problem}"));
-        self.slow().into_iter().map(line).chain(archive).collect()
+        let certificates = self.processes.iter().flat_map(|process| {
+            let mistakes = process.access.iter().flat_map(|it| &it.certificate_mistakes);
+            mistakes.map(|why| format!("{} keeps its last good certificate: {why}", process.name()))
+        });
+        self.slow().into_iter().map(line).chain(archive).chain(certificates).collect()
     }
 
     pub fn archive(&self) -> Option<&ArchiveStatus> {
@@ -309,6 +318,28 @@ fn gateway_problems(status: &ClusterStatus, processes: &[Process]) -> Vec<String
     };
     let others = status.gateway_problems.iter().filter(|(node, _)| !is_named(*node));
     others.map(|(_, problem)| problem.clone()).collect()
+}
+
+/// While any of these lasts, someone who should be shut out may get in.
+fn access_problems(processes: &[Process]) -> Vec<String> {
+    let (mut problems, mut by_digest) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for process in processes {
+        let Some(access) = &process.access else { continue };
+        let name = process.name();
+        let line = |why| format!("{name} keeps its old users or passwords: {why}");
+        problems.extend(access.mistakes.iter().map(line));
+        by_digest.entry(&access.digest).or_default().extend(process.node.map(|it| it.to_string()));
+    }
+    if by_digest.len() > 1 {
+        let groups =
+            BTreeSet::from_iter(by_digest.into_values().map(|it| format!("[{}]", it.join(", "))));
+        problems.push(format!(
+            "the users or passwords differ between nodes {}; give each the same `acl_file` and \
+             `password_file`",
+            Vec::from_iter(groups).join(" and ")
+        ));
+    }
+    problems
 }
 
 fn memory_problem((worker, memory): &(WorkerId, WorkerMemory)) -> String {

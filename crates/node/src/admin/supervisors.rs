@@ -34,8 +34,7 @@ pub(super) fn order_restart(
     node: NodeId,
     processes: &[Process],
 ) -> io::Result<()> {
-    let proof = proof(cluster, node, processes).to_string();
-    let request = Request::post("/restart").header(PROOF, proof);
+    let request = Request::post("/restart").header(PROOF, proof(cluster, node, processes));
     http::runtime()?.block_on(call(cluster, node, request)).map(drop)
 }
 

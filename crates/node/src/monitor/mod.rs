@@ -10,6 +10,7 @@
 //! | `/metrics` | OpenMetrics |
 //! | `/processes` | this node's processes, for `tidemark status` |
 //! | `/restart` | takes an [order](crate::restart_orders) from `tidemark restart` |
+//! | `/users` | the changes of users, sealed, for another node |
 //!
 //! The first three say only yes or no. Off loopback, the others need the metrics token.
 
@@ -36,8 +37,9 @@ use tokio::task::JoinHandle;
 use self::login::Clearance;
 use self::page::{Rates, Sources, Surveyor};
 use super::{Cluster, Config, NodeError, Process, ProcessList, Role, State};
+use crate::access::Access;
 use crate::admin::{Admin, AdminError, Report, is_ready};
-use crate::restart_orders::{PROOF, RestartOrders, proof};
+use crate::restart_orders::{PROOF, RestartOrders};
 
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 8192;
@@ -64,6 +66,7 @@ struct Monitor {
     node: NodeId,
     list: ProcessList,
     orders: Arc<RestartOrders>,
+    access: Access,
     last_status: Remembered,
     last_health: Remembered,
     rates: Mutex<Rates>,
@@ -95,6 +98,7 @@ pub fn start(
     nodes: &[NodeId],
     list: &ProcessList,
     orders: &Arc<RestartOrders>,
+    access: &Access,
 ) -> Result<(), NodeError> {
     let runtime = crate::http::runtime()?;
     for &node in nodes {
@@ -103,8 +107,17 @@ pub fn start(
         let listener = listener.map_err(|error| NodeError::Listen { address, error })?;
         let (cluster, list, orders) = (cluster.clone(), list.clone(), orders.clone());
         let (last_status, last_health, rates, surveyor) = Default::default();
-        let monitor =
-            Monitor { cluster, node, list, orders, last_status, last_health, rates, surveyor };
+        let monitor = Monitor {
+            cluster,
+            node,
+            list,
+            orders,
+            access: access.clone(),
+            last_status,
+            last_health,
+            rates,
+            surveyor,
+        };
         runtime.spawn(accept(listener, Arc::new(monitor)));
     }
     let serve = move || runtime.block_on(std::future::pending::<()>());
@@ -174,6 +187,10 @@ impl Monitor {
                 Ok(()) => verdict(true),
                 Err((code, why)) => (code, PLAIN, why),
             },
+            "/users" => match self.access.answer(request) {
+                Ok(sealed) => (StatusCode::OK, PLAIN, sealed),
+                Err(why) => (StatusCode::CONFLICT, PLAIN, why),
+            },
             "/metrics" => (StatusCode::OK, OPEN_METRICS, self.metrics()),
             "/processes" => (
                 StatusCode::OK,
@@ -209,8 +226,9 @@ impl Monitor {
     }
 
     fn restart(&self, request: &Request<()>) -> Result<(), (StatusCode, String)> {
-        let given = request.headers().get(PROOF).and_then(|it| blake3::Hash::from_hex(it).ok());
-        let is_proven = given == Some(proof(&self.cluster, self.node, &self.processes()));
+        let given = request.headers().get(PROOF).and_then(|it| it.to_str().ok());
+        let is_proven = given
+            .is_some_and(|it| self.orders.redeem(it, &self.cluster, self.node, &self.processes()));
         // On loopback there may be no secret.
         if !is_proven || !login::is_addressed_by_number(request) {
             let why = "the order is not from a holder of the peer secret, or its gateway has \

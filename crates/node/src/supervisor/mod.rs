@@ -29,7 +29,7 @@ use super::addresses::Addresses;
 use super::{
     Cluster, LogForwarder, NodeError, OnCrash, Process, ProcessList, Role, State, announce, monitor,
 };
-use crate::access::{self, Publisher};
+use crate::access::Access;
 use crate::membership::spawn_heartbeats;
 use crate::restart_orders::{Relauncher, RestartOrders};
 use crate::watchdog::Watchdog;
@@ -55,7 +55,7 @@ const KILL_TIMEOUT: Duration = Duration::from_secs(2);
 struct Supervisor {
     cluster: Arc<Cluster>,
     addresses: Addresses,
-    access: Publisher,
+    access: Access,
     me: Process,
     posts: Vec<Post>,
     list: ProcessList,
@@ -86,8 +86,9 @@ pub fn supervise(
 ) -> Result<(), NodeError> {
     let (cluster, (waker, signals)) = (Arc::new(cluster), listen_for_signals()?);
     let relauncher = Relauncher::new(stop_signals())?;
-    let orders = Arc::new(RestartOrders::new(move || _ = waker.try_send(SIGCHLD)));
-    let access = access::follow_files(&cluster)?;
+    let wake = move || _ = waker.try_send(SIGCHLD);
+    let orders = Arc::new(RestartOrders::new(wake.clone()));
+    let access = Access::start(&cluster, nodes[0], wake)?;
     let address = cluster.machines[&nodes[0]].address(Role::Supervisor);
     let mut me = Process::new(Role::Supervisor, (!cluster.is_local).then_some(nodes[0]), address);
     me.runs_as(std::process::id());
@@ -99,7 +100,8 @@ pub fn supervise(
     for &node in nodes.iter().filter(|_| cluster.config.tuning.on_crash == OnCrash::Recover) {
         being_freed.insert(node, vouch_for(&cluster, node)?);
     }
-    monitor::start(&cluster, nodes, &list, &orders)?;
+    monitor::start(&cluster, nodes, &list, &orders, &access)?;
+    access.catch_up();
     let _pinner = pin_event_loops(list.clone())?;
     let is_ready = announce::when_ready(cluster.clone(), nodes.into(), list.clone())?;
     let mut supervisor = Supervisor {
@@ -212,7 +214,7 @@ impl Supervisor {
             post.reap();
             post.stop_last_successor();
             if post.due().is_some_and(|due| due <= Instant::now()) {
-                post.start(&self.addresses.cluster(), &self.access, &self.log_forwarder);
+                post.start(&self.addresses.cluster(), &self.access.publisher, &self.log_forwarder);
             }
         }
         for (&node, workers) in &self.being_freed {
@@ -220,6 +222,7 @@ impl Supervisor {
             let found = posts.filter_map(Post::worker_being_freed).collect();
             *workers.lock().expect("nobody panics with it") = found;
         }
+        self.me.access = Some(self.access.status());
         let children = self.posts.iter().map(|post| post.process.clone());
         self.list.publish([self.me.clone()].into_iter().chain(children).collect());
     }
@@ -314,7 +317,7 @@ mod tests {
             let cluster = Arc::new(Cluster::new(config).unwrap());
             let mut supervisor = Supervisor {
                 addresses: Addresses::follow(cluster.clone(), &[NodeId(0)], drop).unwrap(),
-                access: Publisher::default(),
+                access: Access::default(),
                 cluster,
                 me: post.process.clone(),
                 posts: vec![post],

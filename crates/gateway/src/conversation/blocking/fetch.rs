@@ -186,7 +186,10 @@ impl Conversation {
                 Some(HeldToken { is_retry, text, .. }) => {
                     self.start_token_call(turn, *is_retry, text, &args)
                 }
-                None => self.send_fetch(turn, &args),
+                None => {
+                    self.identity.check_database(self.database)?;
+                    self.send_fetch(turn, &args)
+                }
             });
         let blocked = self.blocked.as_mut().expect("it is still there");
         match outcome {

@@ -57,7 +57,7 @@ impl Members {
         };
         let endpoints = options.urls.iter().map(endpoint).collect::<Result<Vec<_>, _>>()?;
         if endpoints.is_empty() {
-            return Err(EtcdError::Url(String::new()));
+            return Err(EtcdError::Url);
         }
         let runtime = runtime().map_err(EtcdError::Io)?;
         let (latency, compared) = (Duration::ZERO, (0, Instant::now()));
@@ -166,7 +166,10 @@ pub fn parse_url(text: &str) -> Result<Uri, EtcdError> {
     let full = if text.contains("://") { text.into() } else { format!("http://{text}") };
     let is_usable =
         |url: &Uri| matches!(url.scheme_str(), Some("http" | "https")) && url.host().is_some();
-    full.parse().ok().filter(is_usable).ok_or_else(|| EtcdError::Url(text.into()))
+    full.parse()
+        .ok()
+        .filter(|url| is_usable(url) && !text.contains(['@', '?', '#']))
+        .ok_or(EtcdError::Url)
 }
 
 pub fn key(key: &str) -> Value {

@@ -57,8 +57,12 @@ pub struct EtcdOptions {
 
 #[derive(Debug, thiserror::Error)]
 pub enum EtcdError {
-    #[error("`{0}` is not an etcd URL; give one like http://10.0.0.1:2379")]
-    Url(String),
+    /// It is not quoted, since it may hold a password.
+    #[error(
+        "a member's address is not an etcd URL; give one like http://10.0.0.1:2379, with no user or \
+         password. To log in to etcd, give `etcd_tls` a certificate"
+    )]
+    Url,
     #[error("etcd at {0} needs TLS; name its authority in `etcd_tls`, or give `up` the TLS flags")]
     NoTlsFiles(String),
     #[error("cannot load the TLS files for etcd: {0}")]

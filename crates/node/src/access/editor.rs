@@ -1,0 +1,186 @@
+//! Carries out `ACL SETUSER` and `DELUSER` on every node's file.
+//!
+//! The node that got the command rewrites its own file, and has every other ask it for its [`Ledger`]. The
+//! command succeeds if each then has the change in force, or is stopped. Otherwise it names those that
+//! may still let the user in. A node also asks all the others before it admits any client, and a few of
+//! them every second, so a change reaches a node as soon as that can be reached.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, UNIX_EPOCH};
+use std::{fs, thread};
+
+use hyper::{Method, Request};
+use rand::seq::SliceRandom;
+use tidemark_dpr::NodeId;
+use tidemark_gateway::{Edit, UserFile};
+
+use super::ledger::Ledger;
+use super::peers::{Answer, Peers};
+use super::users::UsersFile;
+use super::{Edited, Publisher};
+use crate::{Cluster, up};
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+const ASKED_EACH_TIME: usize = 2;
+/// For this node's processes to put a change in force.
+const TAKE_TIMEOUT: Duration = Duration::from_secs(1);
+/// An edit is made again if another, at another node, has won over it.
+const MAX_ATTEMPTS: usize = 8;
+const MAX_NAMED_NODES: usize = 32;
+
+pub(super) struct Editor {
+    file: UsersFile,
+    publisher: Publisher,
+    peers: Peers,
+    /// It is locked while the file is rewritten, so the two change together.
+    ledger: Mutex<Ledger>,
+    /// `None` under `up`.
+    ledger_path: Option<PathBuf>,
+}
+
+impl Editor {
+    pub fn new(
+        cluster: &Arc<Cluster>,
+        node: NodeId,
+        file: UsersFile,
+        publisher: Publisher,
+    ) -> Editor {
+        let path = cluster.machines[&node].dir.join(format!("run/node-{node}.users"));
+        let ledger_path = (!cluster.is_local).then_some(path);
+        // Without it, the node takes every change that the others have in force.
+        let saved =
+            ledger_path.as_ref().and_then(|it| serde_json::from_slice(&fs::read(it).ok()?).ok());
+        let (peers, ledger) =
+            (Peers::new(cluster.clone(), node), Mutex::new(saved.unwrap_or_default()));
+        Editor { file, publisher, peers, ledger, ledger_path }
+    }
+
+    pub fn follow_file(&self) {
+        self.file.follow();
+    }
+
+    pub fn serve_edits(&self) {
+        loop {
+            let (asker, edit) = self.publisher.next_edit();
+            self.publisher.answer(asker, self.edit_everywhere(&edit));
+        }
+    }
+
+    /// Takes what up to `most` other nodes have. One that fails is asked again later.
+    pub fn catch_up(&self, most: usize) {
+        let mut nodes = self.peers.nodes();
+        nodes.shuffle(&mut rand::rng());
+        nodes.truncate(most);
+        for (_, answer) in self.peers.ask(&nodes, Method::GET) {
+            if let Answer::Offer(offer) = answer
+                && let Err(why) = self.take(&offer)
+            {
+                tracing::debug!("cannot take a change of users: {why}");
+            }
+        }
+    }
+
+    pub fn keep_up(&self) {
+        while self.ledger_path.is_some() {
+            thread::sleep(ASK_EVERY);
+            self.catch_up(ASKED_EACH_TIME);
+        }
+    }
+
+    /// Answers another node's [`ask`](Peers::ask).
+    pub fn answer(&self, request: &Request<()>) -> Result<String, String> {
+        let asker = self.peers.asker_of(request)?;
+        if request.method() == Method::POST {
+            match self.peers.ask(&[asker], Method::GET).remove(0).1 {
+                Answer::Offer(offer) => self.take(&offer)?,
+                Answer::Stopped => return Err(format!("it cannot reach node {asker}")),
+                Answer::Failed(why) => return Err(format!("it cannot ask node {asker}: {why}")),
+            }
+            if !self.publisher.await_all_taken(TAKE_TIMEOUT) {
+                return Err("one of its processes is paused or busy".into());
+            }
+        }
+        let ledger = self.ledger();
+        Ok(self.peers.seal(&ledger.offer(&self.publisher.credentials().lines)))
+    }
+
+    fn edit_everywhere(&self, edit: &Edit) -> Edited {
+        let (mut made, deleted) = self.edit_here(edit)?;
+        self.peers.refresh();
+        for _ in 0..MAX_ATTEMPTS {
+            let mut behind = Vec::new();
+            for (node, answer) in self.peers.ask(&self.peers.nodes(), Method::POST) {
+                match answer {
+                    Answer::Offer(offer) if !offer.shows(&made) => {
+                        self.take(&offer)?;
+                        behind.push((node, "its file has been changed meanwhile".to_owned()));
+                    }
+                    Answer::Offer(_) | Answer::Stopped => {}
+                    Answer::Failed(why) => behind.push((node, why)),
+                }
+            }
+            if !self.ledger().overrules(&made) {
+                return if behind.is_empty() { Ok(deleted) } else { Err(not_everywhere(&behind)) };
+            }
+            (made, _) = self.edit_here(edit)?;
+        }
+        Err("other nodes keep changing this user; see ACL LIST, and send it again".into())
+    }
+
+    fn edit_here(&self, edit: &Edit) -> Result<(Ledger, usize), String> {
+        let mut ledger = self.ledger();
+        let (lines, deleted) = self.file.rewrite(|old| {
+            let (text, deleted) = edit.apply(old)?;
+            let file = UserFile::parse(&text)?;
+            let lines = Vec::from_iter(edit.names().iter().map(|it| (it.clone(), file.line(it))));
+            Ok((text, (lines, deleted)))
+        })?;
+        let made = ledger.record(lines, UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64);
+        self.save(&ledger);
+        Ok((made, deleted))
+    }
+
+    fn take(&self, offer: &Ledger) -> Result<(), String> {
+        let mut ledger = self.ledger();
+        let news = ledger.news_in(offer);
+        if news.is_empty() {
+            return Ok(());
+        }
+        self.file.rewrite(|old| {
+            let (file, mut text) = (UserFile::parse(old)?, old.to_owned());
+            for (name, change) in news.changes() {
+                if change.is_in_force && change.line != file.line(name) {
+                    (text, _) = Edit::to_line(name, change.line.as_deref()).apply(&text)?;
+                }
+            }
+            Ok((text, ()))
+        })?;
+        ledger.take(news);
+        self.save(&ledger);
+        Ok(())
+    }
+
+    fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.ledger.lock().expect("nobody panics with it")
+    }
+
+    fn save(&self, ledger: &Ledger) {
+        let text = serde_json::to_string(ledger).expect("plain data");
+        if let Some(Err(error)) = self.ledger_path.as_ref().map(|it| up::save(it, &text, 0o600)) {
+            tracing::warn!("{error}");
+        }
+    }
+}
+
+fn not_everywhere(behind: &[(NodeId, String)]) -> String {
+    let named =
+        behind.iter().take(MAX_NAMED_NODES).map(|(node, why)| format!("node {node} ({why})"));
+    let more = (behind.len() > MAX_NAMED_NODES)
+        .then(|| format!("{} more", behind.len() - MAX_NAMED_NODES));
+    format!(
+        "the change is made, but the old rules may still hold on {}. A node takes it as soon as it \
+         can, and `tidemark status` is not healthy until then",
+        Vec::from_iter(named.chain(more)).join(", ")
+    )
+}
