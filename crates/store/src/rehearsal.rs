@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use tidemark_command::Command;
-use tidemark_command::chain::MAX_STEP_REPLY_BYTES;
+use tidemark_command::chain::{MAX_STEP_REPLY_BYTES, is_condition};
 use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::WallTime;
 
@@ -50,7 +50,9 @@ impl Rehearsal {
         let near_limit = rehearsal.run(steps, (store, changes), now, limits);
         if !matches!(rehearsal.failure, Some((_, StepFailure::Limit(_)))) {
             let marked = steps.iter().enumerate().map(|(at, &it)| (it, near_limit >> at & 1 == 1));
-            rehearsal.hold = Hold::new(now, held.iter().map(|&it| (it, false)).chain(marked));
+            // A debit that has run may have left its counter anywhere.
+            let held = held.iter().map(|&it| (it, is_condition(it)));
+            rehearsal.hold = Hold::new(now, held.chain(marked));
             rehearsal.work += rehearsal.hold.cost();
             if let Some(place) = rehearsal.hold.first_past_any_range(steps) {
                 rehearsal
@@ -75,7 +77,10 @@ impl Rehearsal {
         let (execution, grown_bytes) =
             store.execute_and_revert((first, others), now, changes, &mut replies, limits);
         self.work += execution.work;
-        self.memory_bytes = self.memory_bytes.max(grown_bytes + replies.len());
+        // What they free is no credit, since another chain may count on freeing the same.
+        let added_bytes: usize =
+            steps.iter().filter(|it| it.may_grow()).map(|it| it.as_bytes().len()).sum();
+        self.memory_bytes = grown_bytes.max(added_bytes) + replies.len();
         self.failure = execution.refusal.map(|it| (last_begun.get(), StepFailure::Limit(it)));
         let (mut unread, mut near_limit) = (Reader::new(&replies), 0);
         for (place, reply) in std::iter::from_fn(|| unread.skip_value().ok()).enumerate() {

@@ -143,15 +143,17 @@ impl Hold {
         hold
     }
 
-    /// The part that a pay-back needs: that its counter, and the hash with that, keep their types.
+    /// The part that a pay-back needs: that its counter, and the hash with that, keep their types, and that
+    /// a counter near the end of its range stays as it is.
     pub fn for_pay_backs(&self) -> Hold {
         let needs = |it: &Access| Access {
-            needs: it.needs & (COUNTER | HASH),
+            needs: it.needs & (COUNTER | HASH | UNCHANGED),
             breaks: 0,
             amount: 0,
             ..*it
         };
-        let accesses = self.accesses.iter().map(needs).filter(|it| it.needs != 0).collect();
+        let accesses =
+            self.accesses.iter().map(needs).filter(|it| it.needs & (COUNTER | HASH) != 0).collect();
         Hold { accesses, ..*self }
     }
 

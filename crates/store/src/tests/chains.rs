@@ -138,6 +138,25 @@ fn amounts_that_would_overflow_a_counter_that_had_expired_are_refused() {
 }
 
 #[test]
+fn a_counter_near_its_limit_stays_unchanged_for_as_long_as_it_may_be_paid_back() {
+    let mut shard = Shard::new(0);
+    shard.say("set bank 9223372036854775807");
+    let hold = shard.rehearse(&[words("debit bank 30")]).hold.for_pay_backs();
+    shard.say("debit bank 30");
+    shard.store.holds().restore(&hold);
+    let (ran, _) = shard.execute_within(&words("incrby bank 30"), AS_A_REQUEST);
+    assert_eq!(ran.refusal, Some(Refusal::Held));
+}
+
+#[test]
+fn a_chain_reserves_what_it_adds_whatever_it_frees() {
+    let (mut shard, value) = (Shard::new(0), "x".repeat(100_000));
+    shard.say(&format!("set old {value}"));
+    let steps = [words("del old"), words(&format!("set new {value}"))];
+    assert!(shard.rehearse(&steps).memory_bytes >= value.len());
+}
+
+#[test]
 fn an_earlier_releases_step_has_its_shard_to_itself_and_its_key_does_not_expire() {
     for (setup, read) in [
         ("set offer sword px 5", "get offer"),
