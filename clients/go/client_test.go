@@ -158,7 +158,7 @@ func TestAChainIsNotSentAgainWhenItsKeyMayHaveExpired(t *testing.T) {
 	urls, cuts := startCluster(t).URLs(cluster.Durable), &cutter{marker: "ONCE"}
 	client := connect(t, urls, Options{Dial: cuts.dial})
 	cuts.left.Store(1 << 30)
-	_, err := client.ChainOnce(background, "order", 2*time.Second, Command{"INCR", "n"})
+	_, err := client.ChainOnce(background, "order", 8*time.Second, Command{"INCR", "n"})
 	errorOf[*InDoubtError](t, err)
 	expect(t, must(client.Do(background, "GET", "n")), "1")
 }

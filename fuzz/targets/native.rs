@@ -55,6 +55,11 @@ fn encode(fields: Fields, lines: &[u8], out: &mut Vec<u8>) {
         after: after.map(|(on, version)| Edge { shard: ShardId(on), version: Version(version) }),
         stamp: Stamp(stamp.unwrap_or_else(|ahead| (1 << 32) + u64::from(ahead))),
         attempt: [Attempt::First, Attempt::Again, Attempt::Retry][usize::from(attempt % 3)],
+        start_by: match attempt & 24 {
+            8 => tidemark_proto::StartBy::PASSED,
+            24 => tidemark_proto::StartBy::CANCELLED,
+            _ => tidemark_proto::StartBy::JUDGED,
+        },
         asks_last_change: attempt >= 128,
         versions_waited: 0,
         is_plain: token.is_none() && attempt & 32 != 0,

@@ -2,15 +2,13 @@
 //!
 //! Each gives the session an entry in the table, and ends in exactly one completion.
 
-use std::time::Duration;
-
 use tidemark_command::chain;
 use tidemark_dpr::{Now, Session, Stamp, Time};
-use tidemark_proto::{MAX_REQUEST_BYTES, ReplyLimit};
+use tidemark_proto::{MAX_REQUEST_BYTES, Moment, ReplyLimit};
 
 use super::meter::Delivery;
-use super::table::{Goal, Key, Kind, Run, Until};
-use super::{Call, Core, Failure, Lent, Mode, OnDeferral, Returned};
+use super::table::{Goal, Key, Kind, Lateness, Run, Until};
+use super::{Call, Core, Failure, Lent, Mode, OnDeferral, Origin, Returned};
 
 /// Deadlines are rounded up to this, so that a stream of requests shares a few timers.
 const DEADLINE_GRAIN_NS: u64 = 1_000_000;
@@ -22,35 +20,21 @@ impl<T> Core<T> {
     /// [chain] completes only once it is closed and committed.
     #[inline(always)]
     pub fn submit(&mut self, now: Now, session: impl Into<Lent>, call: Call<'_>, tag: T) {
-        self.submit_within(now, session, call, ReplyLimit::NONE, tag);
+        self.submit_for(now, session, call, ReplyLimit::NONE, Origin::default(), tag);
     }
 
-    /// The same, unless its replies would pass `limit`. It then fails with [`Failure::TooLong`].
+    /// The same, on behalf of `origin`. If its replies would pass `limit`, it fails with [`Failure::TooLong`].
     #[inline(always)]
-    pub fn submit_within(
+    pub fn submit_for(
         &mut self,
         now: Now,
         session: impl Into<Lent>,
         call: Call<'_>,
         limit: ReplyLimit,
+        origin: Origin,
         tag: T,
     ) {
-        self.submit_in_time(now, session, call, limit, None, tag);
-    }
-
-    /// The same, but a chain is not begun after `time_left`. One that its home has
-    /// recorded by then is still answered. Any other fails at its deadline.
-    #[inline(always)]
-    pub fn submit_in_time(
-        &mut self,
-        now: Now,
-        session: impl Into<Lent>,
-        call: Call<'_>,
-        limit: ReplyLimit,
-        time_left: Option<Duration>,
-        tag: T,
-    ) {
-        self.start(now, session.into(), call, (limit, OnDeferral::Wait, time_left), None, tag);
+        self.start(now, session.into(), call, (limit, OnDeferral::Wait, origin), None, tag);
     }
 
     /// The same, for commands that could also be sent apart, in case the shard defers only some.
@@ -60,11 +44,11 @@ impl<T> Core<T> {
         now: Now,
         session: Session,
         call: Call<'_>,
-        limit: ReplyLimit,
-        on_deferral: OnDeferral,
+        (limit, on_deferral): (ReplyLimit, OnDeferral),
+        origin: Origin,
         tag: T,
     ) {
-        self.start(now, session.into(), call, (limit, on_deferral, None), None, tag);
+        self.start(now, session.into(), call, (limit, on_deferral, origin), None, tag);
     }
 
     /// For the metrics: the caller will keep the reply to the request that it has just submitted until
@@ -91,7 +75,7 @@ impl<T> Core<T> {
             now,
             Lent { session, seen },
             call,
-            (limit, OnDeferral::Wait, None),
+            (limit, OnDeferral::Wait, request.origin),
             Some(request),
             tag,
         );
@@ -114,11 +98,12 @@ impl<T> Core<T> {
         now: Now,
         lent: Lent,
         call: Call<'_>,
-        (reply_limit, on_deferral, time_left): (ReplyLimit, OnDeferral, Option<Duration>),
+        (reply_limit, on_deferral, origin): (ReplyLimit, OnDeferral, Origin),
         earlier: Option<&Returned>,
         tag: T,
     ) {
         self.suspensions.watch(now, self.subscription.stamp, self.max_exposure);
+        self.sightings.clock.watch(now);
         let Call { shard, commands, operations, mode, deadline } = call;
         if commands.len() > MAX_REQUEST_BYTES {
             return self.refuse_oversized(now.time, lent, tag);
@@ -127,9 +112,11 @@ impl<T> Core<T> {
         let (unanswered_in, is_chain) =
             (earlier.and_then(|it| it.unanswered_in), commands.starts_with(&chain::PREFIX));
         let chain = earlier.map_or_else(|| is_chain.then(|| self.count_chain()), |it| it.chain);
-        if let Some((chain, time_left)) = chain.zip(time_left) {
-            self.attendance.limit_chain(now, chain, time_left);
-        }
+        let begin_by = match earlier {
+            Some(earlier) => earlier.begin_by,
+            None if is_chain => self.sightings.limit_of_chain(now.time, commands, origin.age),
+            None => Moment::NEVER,
+        };
         let (kind, stamp, made_in) = match mode {
             Mode::Native | Mode::Plain if is_chain => {
                 (Kind::OneChain, Stamp::default(), session.worldline())
@@ -158,6 +145,10 @@ impl<T> Core<T> {
             may_be_undone: false,
             is_plain: mode == Mode::Plain,
             on_deferral,
+            client: origin.client,
+            is_cancelled: origin.is_cancelled,
+            begin_by,
+            lateness: Lateness::None,
             reply_limit,
             stamp,
             made_in,

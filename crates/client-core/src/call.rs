@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use smallvec::SmallVec;
 use tidemark_dpr::{RanAt, Rollback, Session, ShardId, Stamp, Time, WorldLine};
-use tidemark_proto::{BadToken, Point};
+use tidemark_proto::{BadToken, Moment, Point};
 
 /// A session, and the furthest point that it has seen under other views than this core's.
 ///
@@ -139,6 +139,8 @@ pub struct Returned {
     pub(super) unanswered_in: Option<WorldLine>,
     pub(super) chain: Option<NonZeroU32>,
     pub(super) seen: Option<Point>,
+    pub(super) origin: super::Origin,
+    pub(super) begin_by: Moment,
     pub(super) reply_bytes: usize,
 }
 

@@ -35,7 +35,7 @@ impl<T> Core<T> {
         self.pacing.turn += 1;
         self.own_hops.end_packet();
         self.suspensions.watch(now, self.subscription.stamp, self.max_exposure);
-        self.attendance.watch(now);
+        self.sightings.clock.watch(now);
         if !self.channels.claims(link, bytes, &mut self.links, || None) {
             return self.handle_frames(now, link, bytes);
         }
@@ -92,6 +92,9 @@ impl<T> Core<T> {
             {
                 match decode(message)? {
                     WorkerToClient::ChainClosed(closed) => self.handle_chain_closed(now, closed),
+                    WorkerToClient::Clock(reading) => {
+                        self.peers.handle_clock(now, peer, reading, &mut self.links)
+                    }
                     WorkerToClient::Hops(size) => advice = Some(size),
                     WorkerToClient::Grant(grant) => self.handle_grant(now, peer, link, grant),
                     WorkerToClient::Wake(waiter) => self.handle_wake(link, waiter),
@@ -194,7 +197,7 @@ impl<T> Core<T> {
                     || news.has_era
                     || cut.reaches(shard, Seq { version, part: Part::ANY })
             }
-            Until::Confirmed(_) | Until::Closed(..) => false,
+            Until::Confirmed(_) | Until::Closed(..) | Until::Seen(_) => false,
             Until::Turn(..) => news.has_worldline,
         });
         woken.into_iter().chain(released).for_each(|key| self.advance(now, key));

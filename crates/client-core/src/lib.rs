@@ -4,7 +4,7 @@
 //!
 //! - *in flight* on a link, in one of its shard's slots;
 //! - *in a lane*, waiting for its shard to have room, a route, a grant, or an end to being busy;
-//! - *parked* until the view changes, a mirror answers or its turn comes, with all that wait for the same thing.
+//! - *parked* until the view changes, a mirror answers, its client is seen or its turn comes, with all that wait for the same thing.
 //!
 //! `advance` is the one function that chooses among them. Every event that could change its choice
 //! takes the sessions concerned out of their places and calls it again.
@@ -17,10 +17,10 @@ mod call;
 mod chains;
 mod direct;
 mod entries;
-mod gaps;
 mod incoming;
 mod lane;
 mod late_answers;
+mod lateness;
 mod listener;
 mod lists;
 mod meter;
@@ -40,6 +40,7 @@ mod table;
 mod token_age;
 mod waiters;
 mod withdrawal;
+mod worker_clock;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -48,9 +49,10 @@ use std::time::Duration;
 
 pub use admission::NO_DEADLINE_YET;
 pub use call::{Answer, Call, Completion, Failure, Lent, Mode, OnDeferral, Replies, Returned};
-use gaps::Attendance;
 use lane::Lane;
 use late_answers::LateAnswers;
+use lateness::Sightings;
+pub use lateness::{Origin, Sighting};
 pub use listener::{Heard, Listener};
 use lists::{Groups, Nodes};
 use meter::Meter;
@@ -117,7 +119,7 @@ pub struct Core<T> {
     /// When a shard last deferred a request.
     deferred_at: Option<Time>,
     suspensions: Suspensions,
-    attendance: Attendance,
+    sightings: Sightings,
     latest: Time,
     refusal: Option<String>,
     meter: Meter,
@@ -158,7 +160,7 @@ impl<T> Core<T> {
             max_exposure: Duration::ZERO,
             deferred_at: None,
             suspensions: Suspensions::default(),
-            attendance: Attendance::default(),
+            sightings: Sightings::new(),
             latest: Time(0),
             refusal: None,
             meter: Meter::default(),
@@ -242,6 +244,12 @@ impl<T> Core<T> {
     #[inline]
     pub fn view(&self) -> Option<&View> {
         self.subscription.view.as_ref()
+    }
+
+    /// How far the view may be behind.
+    #[inline]
+    pub fn view_lag(&self, now: Now) -> Duration {
+        self.subscription.lag(now)
     }
 
     /// The cluster's keys and memory, and when it heard of them. Only a peer is told.
@@ -418,7 +426,7 @@ impl<T> Core<T> {
 
     pub fn tick(&mut self, now: Now) {
         self.suspensions.watch(now, self.subscription.stamp, self.max_exposure);
-        self.attendance.watch(now);
+        self.sightings.clock.watch(now);
         let now = now.time;
         self.latest = now;
         // Lanes move only once all that is overdue has gone, so none of that is sent.

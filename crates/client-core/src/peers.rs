@@ -15,12 +15,13 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{ClientId, ClusterId, Incarnation, Time};
 use tidemark_proto::channels::Broken;
 use tidemark_proto::{
-    ClientToWorker, GroupSize, Link, Links, Member, Release, RestoreId, TrustedToWorker, Tunnels,
-    entry,
+    ClientToWorker, GroupSize, Link, Links, Member, Moment, Release, RestoreId, TrustedToWorker,
+    Tunnels, entry,
 };
 
 use super::entries::Entries;
 use super::pacing::Allowance;
+use super::worker_clock::WorkerClock;
 
 const FIRST_RECONNECT: Duration = Duration::from_millis(1);
 const LONGEST_RECONNECT: Duration = Duration::from_millis(100);
@@ -64,6 +65,7 @@ struct Peer {
     releases_go_at: Time,
     allowance: Option<Box<Allowance>>,
     two_hops: TwoHops,
+    clock: WorkerClock,
 }
 
 #[derive(Default)]
@@ -92,6 +94,7 @@ impl Peer {
 
     fn hang_up(&mut self, links: &mut Links) {
         self.two_hops.entry = None;
+        self.clock.note_lost_link();
         self.link.take().into_iter().chain(self.unused.take()).for_each(|link| links.close(link));
     }
 }
@@ -149,6 +152,7 @@ impl Peers {
                 releases_go_at: Time(0),
                 allowance: None,
                 two_hops: TwoHops::default(),
+                clock: WorkerClock::default(),
             }))
         })
     }
@@ -199,6 +203,21 @@ impl Peers {
     #[inline(always)]
     pub fn allowance(&mut self, id: PeerId) -> Option<&mut Option<Box<Allowance>>> {
         Some(&mut self.peers.get_mut(id.0)?.allowance)
+    }
+
+    #[inline(always)]
+    pub fn clock(&mut self, id: PeerId) -> &mut WorkerClock {
+        &mut self.peer(id).clock
+    }
+
+    pub fn handle_clock(&mut self, now: Time, id: PeerId, reading: Moment, links: &mut Links) {
+        let Peer { clock, link, .. } = self.peer(id);
+        clock.note_answer(now, reading);
+        // On a way that is always slow, only requests keep the questions going.
+        if let Some(link) = link.filter(|_| clock.is_trip_unconfirmed() && clock.poll_question(now))
+        {
+            links.send(link, &ClientToWorker::ReadClock);
+        }
     }
 
     pub fn at(&self, link: Link) -> Option<PeerId> {

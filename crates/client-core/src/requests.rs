@@ -12,12 +12,14 @@ use tidemark_dpr::{
     Attempt, ChainNumber, Edge, INLINE_REPLIES_BYTES, LARGE_REPLIES_BYTES, Part, RanAt, SessionId,
     ShardId, Standing, Time, Version,
 };
-use tidemark_proto::{Busy, ClientToWorker, Link, Outcome, Reply, ReplyLimit, Request, TokenClaim};
+use tidemark_proto::{
+    Busy, ClientToWorker, Link, Outcome, Reply, ReplyLimit, Request, StartBy, TokenClaim,
+};
 
 use super::chains::one_chain_claim;
 use super::send_rule::{Obstacle, SendRule};
-use super::table::{Goal, Held, Key, Kind, Pending, Place, Run, Ticket, Until};
-use super::{Answer, Core, Failure, Mode, NO_DEADLINE_YET, OnDeferral, Replies, Returned};
+use super::table::{Goal, Held, Key, Kind, Lateness, Pending, Place, Run, Ticket, Until};
+use super::{Answer, Core, Failure, Mode, NO_DEADLINE_YET, OnDeferral, Origin, Replies, Returned};
 
 /// A refused request is not sent again this close to its deadline. It is known not to have run, and
 /// one more attempt, still in flight at the deadline, would only put it in doubt.
@@ -73,15 +75,9 @@ impl<T> Core<T> {
         if run.is_withdrawn {
             return self.fail_withdrawn(now, key);
         }
-        if run.chain.is_some_and(|chain| {
-            self.attendance.is_too_late_for(now, chain, run.unanswered_in.is_some())
-        }) {
-            reached("client: a chain may no longer begin");
-            if run.unanswered_in.is_none() {
-                return self.park(key, Until::Decided);
-            }
-            // If it has no token, its home judges it by its old stamp, unless it is a retry.
-            run.was_doubted = false;
+        let margin = self.sightings.margin_left(now, run.client);
+        if let Some(client) = run.client.filter(|_| margin.is_zero()) {
+            return self.hold_unseen(now, key, client);
         }
         if run.kind.is_ours() && !run.is_doubtful() {
             run.stamp = self.subscription.stamp;
@@ -105,7 +101,7 @@ impl<T> Core<T> {
             }
         }
         let has_ticket = run.ticket.is_some();
-        let was_refused = has_ticket || run.was_deferred;
+        let was_refused = (has_ticket && run.lateness == Lateness::None) || run.was_deferred;
         if was_refused
             && !run.is_doubtful()
             && deadline.is_some_and(|due| due - now < RESEND_MARGIN)
@@ -113,10 +109,9 @@ impl<T> Core<T> {
             return self.park(key, Until::Decided);
         }
         if lane.admits(has_ticket)
-            && self.attendance.absence.is_none()
             && self.pacing.allows(now, &mut self.peers, (run.shard, lane), || *deadline)
         {
-            return self.send(now, key);
+            return self.send(now, key, margin);
         }
         run.waits_since.get_or_insert(self.subscription.cut_bits(run.shard));
         lane.push(&mut self.lane_nodes, key, run.ticket);
@@ -138,7 +133,7 @@ impl<T> Core<T> {
             self.late_answers.forget(pending.session.id());
             // With no token that takes no number, just as when the home is short of memory.
             if pending.run().kind == Kind::OneChain && lacked_memory(&held.replies) {
-                return self.fail_for_memory(key);
+                return self.fail_for_good(key, Failure::OutOfMemory);
             }
             let operations = pending.run().operations.into();
             pending.session.record(at, operations, now);
@@ -180,7 +175,7 @@ impl<T> Core<T> {
     }
 
     #[inline(always)]
-    fn send(&mut self, now: Time, key: Key) {
+    fn send(&mut self, now: Time, key: Key, margin: Duration) {
         let (pending, commands) = self.table.with_commands(key);
         let Pending { session, goal: Goal::Run(run), place, deadline, .. } = pending else {
             unreachable!("only requests are sent")
@@ -192,6 +187,8 @@ impl<T> Core<T> {
             _ => Attempt::First,
         };
         run.may_be_undone |= run.unanswered_in.is_some_and(|it| it < session.worldline());
+        let lateness = std::mem::replace(&mut run.lateness, Lateness::None);
+        let is_kept = lateness == Lateness::Kept && run.ticket.is_some();
         let is_native = run.kind == Kind::Native;
         let Ticket { slot, serial } = match run.ticket {
             Some(ticket) => ticket,
@@ -207,6 +204,16 @@ impl<T> Core<T> {
         };
         let waited = |since| self.subscription.cut_bits(run.shard).wrapping_sub(since);
         let waited = run.waits_since.map_or(0, waited).min(Request::MAX_VERSIONS_WAITED.into());
+        let route = lane.route.expect("the lane admitted it");
+        let link = self.peers.link(now, route.peer, &mut self.links);
+        let clock = self.peers.clock(route.peer);
+        if clock.poll_question(now) {
+            self.links.send(link, &ClientToWorker::ReadClock);
+        }
+        let start_by = match run.is_cancelled {
+            true => StartBy::CANCELLED,
+            false => clock.start_by(now, margin, run.begin_by - self.sightings.clock.at(now)),
+        };
         let request = Request {
             worldline: session.worldline(),
             shard: run.shard,
@@ -215,6 +222,7 @@ impl<T> Core<T> {
             after: session.after(),
             stamp: run.stamp,
             attempt,
+            start_by,
             asks_last_change: run.asks_last_change,
             versions_waited: waited as u8,
             is_near_deadline: run.was_deferred
@@ -230,10 +238,8 @@ impl<T> Core<T> {
                 Kind::OneChain => Some(one_chain_claim(self.client_id, session, run)),
                 Kind::Token | Kind::Retry => Some(claim),
             },
-            commands,
+            commands: if is_kept { &[] } else { commands },
         };
-        let route = lane.route.expect("the lane admitted it");
-        let link = self.peers.link(now, route.peer, &mut self.links);
         let out = self.links.request(link);
         let start = out.len();
         request.encode(out);
@@ -328,14 +334,8 @@ impl<T> Core<T> {
             }
             Outcome::Stale if run.kind.is_ours() => self.complete(key, Err(Failure::InDoubt)),
             Outcome::Stale => self.complete(key, Err(Failure::Stale)),
-            Outcome::Doubted
-                if run.kind == Kind::OneChain
-                    && run
-                        .chain
-                        .is_some_and(|it| self.attendance.is_too_late_for(now, it, true)) =>
-            {
-                self.park(key, Until::Decided);
-            }
+            Outcome::Late { now: reading, is_kept } => self.handle_late(now, key, reading, is_kept),
+            Outcome::Cancelled => self.fail_for_good(key, Failure::NotRun),
             // Only this client could have released its receipt, so it has not run.
             Outcome::Doubted if run.kind == Kind::OneChain && !run.was_doubted => {
                 reached("client: a doubted chain is sent as a retry");
@@ -343,7 +343,9 @@ impl<T> Core<T> {
                 self.advance(now, key);
             }
             Outcome::Doubted => self.complete(key, Err(Failure::InDoubt)),
-            Outcome::OutOfMemory | Outcome::Refused => self.fail_for_memory(key),
+            Outcome::OutOfMemory | Outcome::Refused => {
+                self.fail_for_good(key, Failure::OutOfMemory)
+            }
             Outcome::Blocked { .. } => {
                 let failure = self.note_blocked(key, shard, body);
                 self.complete(key, Err(failure));
@@ -362,15 +364,15 @@ impl<T> Core<T> {
         }
     }
 
-    /// `OutOfMemory` tells a session that nobody saw its request run, which a shard cannot know of an
+    /// A final refusal tells a session that nobody saw its request run, which a shard cannot know of an
     /// attempt before a rollback. A token's, or a plain command's, says only that none survives.
     #[cold]
-    fn fail_for_memory(&mut self, key: Key) {
+    fn fail_for_good(&mut self, key: Key, failure: Failure) {
         let run = self.table[key].run();
         if run.may_be_undone && run.kind.is_ours() && !run.is_plain {
             return self.complete(key, Err(Failure::InDoubt));
         }
-        self.complete(key, Err(Failure::OutOfMemory));
+        self.complete(key, Err(failure));
     }
 
     /// Fails a request whose replies are too long, with all that it takes to send it again.
@@ -394,6 +396,12 @@ impl<T> Core<T> {
             unanswered_in: run.unanswered_in.filter(|_| run.kind != Kind::Native),
             seen,
             chain: run.chain,
+            origin: Origin {
+                client: run.client,
+                is_cancelled: run.is_cancelled,
+                ..Origin::default()
+            },
+            begin_by: run.begin_by,
             reply_bytes: reply_bytes.max(run.reply_limit.bytes() + 1),
         };
         self.complete(key, Err(Failure::TooLong(Box::new(request))));
@@ -472,8 +480,7 @@ impl<T> Core<T> {
 
     #[inline(never)]
     fn send_queued(&mut self, now: Time, shard: ShardId) {
-        while self.attendance.absence.is_none()
-            && let lane = &mut self.lanes[shard.index()]
+        while let lane = &mut self.lanes[shard.index()]
             && lane.has_queue()
             && self
                 .pacing
@@ -534,7 +541,8 @@ impl<T> Core<T> {
 
     /// Fails the waits that nobody wants any more. It looks at every wait that there is.
     pub fn end_waits(&mut self, now: Time, is_unwanted: impl Fn(&T) -> bool) {
-        let may_hold_waits = |until| !matches!(until, Until::Turn(..) | Until::Closed(..));
+        let may_hold_waits =
+            |until| !matches!(until, Until::Turn(..) | Until::Closed(..) | Until::Seen(_));
         for key in self.parked.take_from(Until::Decided, may_hold_waits) {
             match &self.table[key] {
                 wait @ Pending { goal: Goal::Commit | Goal::Decide, .. }
@@ -605,14 +613,19 @@ impl<T> Core<T> {
             }
             _ => Failure::NotRun,
         };
+        self.fail_unanswered(now, key, failure);
+        shard
+    }
+
+    pub(super) fn fail_unanswered(&mut self, now: Time, key: Key, failure: Failure) {
         // It may have run, and nobody will say how large its replies are.
-        if let Goal::Run(Run { shard, kind: Kind::Native, ticket: Some(ticket), .. }) = pending.goal
+        if let Goal::Run(Run { shard, kind: Kind::Native, ticket: Some(ticket), .. }) =
+            self.table[key].goal
             && failure == Failure::InDoubt
         {
             self.note_kept(now, shard, ticket.slot);
         }
         self.complete(key, Err(failure));
-        shard
     }
 
     /// For an entry that has timed out. Whether it is a retry that now holds a committed answer.
@@ -642,9 +655,6 @@ impl<T> Core<T> {
     #[inline(never)]
     pub(super) fn complete(&mut self, key: Key, result: Result<Answer, Failure>) {
         self.retire(key, result.as_ref().ok().and_then(|answer| answer.at));
-        if let Goal::Run(Run { chain: Some(chain), .. }) = self.table[key].goal {
-            self.attendance.forget_chain(chain);
-        }
         if matches!(&self.table[key].goal, Goal::Run(run) if run.kind == Kind::OneChain && run.is_doubtful())
             && !matches!(result, Err(Failure::TooLong(_)))
         {

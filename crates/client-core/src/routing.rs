@@ -18,6 +18,7 @@ impl<T> Core<T> {
         let view = self.subscription.view.as_ref().expect("routes come from a view");
         self.peers.join(view.cluster);
         self.max_exposure = view.settings.max_loss * 9 / 10;
+        self.sightings.margin = view.settings.grace();
         let mut route_of = |shard: ShardId| {
             let peer = self.peers.meet(view.layout.route(shard)?);
             Some(Route { epoch: view.layout.shards[shard.index()].epoch, peer })
@@ -114,14 +115,9 @@ impl<T> Core<T> {
         }
     }
 
-    /// What has waited for its round through the caller's absence may have been given up, so it is recalled.
     #[inline]
     pub(super) fn tick_trunks(&mut self, now: Time) {
         self.channels.send(&mut self.links);
-        if self.attendance.absence.is_some() {
-            let held = self.channels.gathering();
-            held.into_iter().for_each(|trunk| self.channels.end(trunk, &mut self.links));
-        }
         if self.peers.entries.review_at.is_some_and(|due| due <= now) {
             let owing = self.peers.owing_entries(&self.links);
             self.peers.entries.review(now, &owing, &mut self.channels, &mut self.links);

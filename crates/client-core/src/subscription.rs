@@ -17,7 +17,6 @@ use tidemark_proto::{
     ClientToWorker, Eras, Feed, Link, Links, NameDigest, Point, TokenKey, TrustedToWorker, View,
 };
 
-use super::gaps::elapsed;
 use super::peers::reconnect_delay;
 
 /// A feed that has not been confirmed for this long is given up.
@@ -321,7 +320,7 @@ impl Subscription {
     /// How far the view may be behind.
     #[inline]
     pub fn lag(&self, now: Now) -> Duration {
-        elapsed(self.current_at, now)
+        now.since(self.current_at)
     }
 
     /// Takes an item of the source's feed, or says why the source is not to be believed.

@@ -10,7 +10,7 @@ use tidemark_dpr::cache::{prefetch, prefetch_bytes};
 use tidemark_dpr::{
     ChainNumber, Edge, Frontier, Session, SessionId, ShardId, Stamp, Time, Version, WorldLine,
 };
-use tidemark_proto::{Link, Point, ReplyLimit};
+use tidemark_proto::{Link, Moment, Point, ReplyLimit};
 
 use super::{Failure, Lent, OnDeferral};
 
@@ -78,6 +78,12 @@ pub struct Run {
     /// It may still get its reply, but is never sent again.
     pub is_withdrawn: bool,
     pub on_deferral: OnDeferral,
+    /// These two are as in its [`Origin`](super::Origin).
+    pub client: Option<u32>,
+    pub is_cancelled: bool,
+    /// No attempt may start after this, whoever is still there.
+    pub begin_by: Moment,
+    pub lateness: Lateness,
     /// The low bits of its shard's cut when it first had to wait in its lane.
     pub waits_since: Option<u16>,
     pub reply_limit: ReplyLimit,
@@ -102,6 +108,15 @@ impl Run {
     pub fn is_doubtful(&self) -> bool {
         self.unanswered_in.is_some() || self.kind == Kind::Retry
     }
+}
+
+/// What the last attempt was told, if it was late and no other has followed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lateness {
+    None,
+    Refused,
+    /// The worker has its commands, under its ticket.
+    Kept,
 }
 
 /// A [`Mode`](super::Mode) without its stamp.
@@ -162,6 +177,8 @@ pub enum Until {
     Confirmed(u64),
     /// Word that this chain of this shard has closed.
     Closed(ShardId, ChainNumber, WorldLine),
+    /// A new [sighting](super::Sighting) of this client.
+    Seen(u32),
     /// Its turn among the requests that this shard had no time for.
     /// Each limit on replies has a queue, so a crowd with one size of reply holds up no other.
     Turn(ShardId, ReplyLimit),
@@ -248,6 +265,15 @@ impl<T> Table<T> {
     /// Those of a free entry are empty.
     pub fn all_commands(&mut self) -> impl Iterator<Item = &mut [u8]> {
         self.entries.iter_mut().map(|entry| &mut entry.commands[..])
+    }
+
+    #[inline]
+    pub fn commands_mut(&mut self, key: Key) -> &mut [u8] {
+        &mut self.entries[key.index()].commands
+    }
+
+    pub fn all_pending(&mut self) -> impl Iterator<Item = &mut Pending<T>> {
+        self.entries.iter_mut().map(|entry| &mut entry.pending).filter(|it| it.tag.is_some())
     }
 
     /// Makes entries until there are `count`, to be used only after those that there are.

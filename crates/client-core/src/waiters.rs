@@ -76,18 +76,13 @@ impl<T> Core<T> {
         }
         let withdrawn = std::mem::take(&mut self.waiters.withdrawn);
         for commands in self.table.all_commands() {
-            let waiter = BlockingHead::split(commands).map(|(head, _)| head.waiter);
-            if let Some(waiter) = waiter.filter(|waiter| withdrawn.contains(waiter)) {
-                let head = BlockingHead { waiter, intent: Intent::Withdraw }.to_bytes();
-                commands[..head.len()].copy_from_slice(&head);
-            }
+            withdraw_if(commands, |waiter| withdrawn.contains(&waiter));
         }
     }
 
-    /// [Withdraws](Self::withdraw) this request, if it is a fetch.
-    pub(super) fn withdraw_fetch(&mut self, key: Key) {
-        let head = BlockingHead::split(self.table.with_commands(key).1);
-        self.waiters.withdrawn.extend(head.map(|(head, _)| head.waiter));
+    /// [Withdraws](Self::withdraw) this request at once, and returns true, if it is a fetch.
+    pub(super) fn withdraw_fetch(&mut self, key: Key) -> bool {
+        withdraw_if(self.table.commands_mut(key), |_| true)
     }
 
     /// Keeps a fetch from timing out while it may have taken something. Without a token, only its slot
@@ -128,4 +123,12 @@ impl<T> Core<T> {
             false => self.links.send(link, &TrustedToWorker::StopWaiting(id)),
         }
     }
+}
+
+fn withdraw_if(commands: &mut [u8], is_chosen: impl Fn(WaiterId) -> bool) -> bool {
+    let waiter = BlockingHead::split(commands).map(|(head, _)| head.waiter);
+    let Some(waiter) = waiter.filter(|&it| is_chosen(it)) else { return false };
+    let head = BlockingHead { waiter, intent: Intent::Withdraw }.to_bytes();
+    commands[..head.len()].copy_from_slice(&head);
+    true
 }

@@ -64,7 +64,8 @@ pub use multiplexer::Switchboard;
 pub use multiplexer::mail;
 pub use reactor::{Options, Reactor};
 pub use tidemark_client_core::{
-    Answer, Call, Completion, Core, Failure, Lent, Lineage, Mode, OnDeferral, Replies, Returned,
+    Answer, Call, Completion, Core, Failure, Lent, Lineage, Mode, OnDeferral, Origin, Replies,
+    Returned,
 };
 pub use tidemark_command::Reply;
 pub use tidemark_command::reply::{Item as ReplyItem, Reader as ReplyReader};

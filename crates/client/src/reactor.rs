@@ -156,7 +156,13 @@ impl<T> Reactor<T> {
             }
         }
         self.hub.poll(self.core.links(), timeout, &mut self.events)?;
-        let now = self.now();
+        self.line.iter_mut().for_each(Line::collect);
+        // A worker's clock is dated by this, so it must follow the bytes, and show a suspension.
+        let now = if self.events.is_empty() && self.line.is_none() {
+            self.now()
+        } else {
+            self.now_afresh()
+        };
         for event in self.events.drain(..) {
             self.core.handle_event(now, event);
         }

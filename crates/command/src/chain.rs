@@ -47,7 +47,9 @@ pub enum ChainError {
     #[error("ERR a chain's commands must all be for one database")]
     ManyDatabases,
     #[error(
-        "ERR a chain with ONCE needs a key, and then from 1 to {MAX_LIFETIME} seconds to keep it"
+        "ERR a chain with ONCE needs a key, and then from {} to {MAX_LIFETIME} seconds to keep it; \
+        give it over twice as long as anyone may go on resending it",
+        Name::MIN_SECONDS
     )]
     Lifetime,
     #[error("ERR a chain with ONCE keeps its outcome in that key, so no step may name it")]

@@ -19,6 +19,7 @@ pub struct Dependency {
 
 thread_local! {
     static DEPENDENCIES: RefCell<Option<Vec<Dependency>>> = const { RefCell::new(None) };
+    static STARTS: RefCell<Option<Vec<Vec<u8>>>> = const { RefCell::new(None) };
     static REACHED: RefCell<Option<Paths>> = const { RefCell::new(None) };
     // A planted bug shows that the simulator can fail: the rarest of the first 22 showed in one
     // seed of 470 (journal/30-the-simulator.md). None is on by default, since each breaks a
@@ -58,6 +59,21 @@ pub fn with_dependencies<T>(run: impl FnOnce() -> T) -> (T, Vec<Dependency>) {
     DEPENDENCIES.set(Some(Vec::new()));
     let result = run();
     (result, DEPENDENCIES.take().unwrap_or_default())
+}
+
+/// Tells the simulator that a write has run, or a chain has begun. In a release build it does nothing.
+#[inline(always)]
+pub fn note_start(commands: &[u8]) {
+    if cfg!(debug_assertions) {
+        STARTS.with_borrow_mut(|all| all.as_mut().map(|all| all.push(commands.to_vec())));
+    }
+}
+
+/// Calls `run`, and returns with its result the commands of the writes that it started, if they are wanted.
+pub fn with_starts<T>(are_wanted: bool, run: impl FnOnce() -> T) -> (T, Vec<Vec<u8>>) {
+    STARTS.set(are_wanted.then(Vec::new));
+    let result = run();
+    (result, STARTS.take().unwrap_or_default())
 }
 
 /// Whether the named bug has been planted. In a release build this is the constant `false`.

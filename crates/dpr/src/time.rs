@@ -42,3 +42,12 @@ pub struct Now {
     pub time: Time,
     pub wall: WallTime,
 }
+
+impl Now {
+    /// Only the wall clock shows a suspension, so the greater gain counts.
+    #[inline]
+    pub fn since(self, earlier: Now) -> Duration {
+        let by_wall = Duration::from_millis(self.wall.0.saturating_sub(earlier.wall.0));
+        by_wall.max(self.time - earlier.time)
+    }
+}

@@ -3,29 +3,36 @@
 //! Commands start in the order that they came. One that cannot start yet stays in the input, and
 //! holds up all behind it.
 
+mod arrivals;
 mod contact;
 mod deadlines;
 mod direct;
 mod intake;
 mod leaving;
 mod shedding;
+mod sighting;
 mod starting;
 
 use std::time::Duration;
 
 use tidemark_client_core::{Answer, Failure};
 use tidemark_dpr::{Session, Time};
+use tidemark_proto::Moment;
 
+use self::arrivals::Arrivals;
 pub use self::contact::Contact;
 use self::deadlines::Deadlines;
 use self::intake::{Intake, ShedCommands, USUAL_READ_AHEAD_BYTES};
 use self::leaving::Liveness;
+use self::sighting::Watch;
 use crate::buffer::Buffer;
 use crate::client::Input;
 use crate::command::Port;
 use crate::conversation::Conversation;
 use crate::resp::{Limits, Parser};
-use crate::thread::{Claimant, Flow, Holdings, LAST_INPUT_DELAY, Purpose, ROOM_POLL, Room, Turn};
+use crate::thread::{
+    Claimant, Flow, Gaps, Holdings, LAST_INPUT_DELAY, Poll, Purpose, ROOM_POLL, Room, Turn,
+};
 
 /// A client that takes a whole backlog this soon has not held up its own commands.
 const PROMPT_READ: Duration = Duration::from_millis(50);
@@ -54,6 +61,8 @@ pub struct Connection {
     is_starved: bool,
     has_input_ended: bool,
     liveness: Liveness,
+    watch: Watch,
+    pub arrivals: Arrivals,
     /// Set once the peer is gone, or has been dropped: how many requests have yet to come back.
     abandoned_requests: Option<usize>,
     /// When the next command gives up waiting for the gateway's first view or for a share, or looks for room.
@@ -69,7 +78,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(conversation: Conversation, now: Time) -> Connection {
+    pub fn new(conversation: Conversation, now: Time, called_after: (Moment, Poll)) -> Connection {
         Connection {
             input: Buffer::default(),
             parser: Parser::default(),
@@ -84,6 +93,8 @@ impl Connection {
             is_starved: true,
             has_input_ended: false,
             liveness: Liveness::since(now),
+            watch: Watch::default(),
+            arrivals: Arrivals::new(called_after),
             abandoned_requests: None,
             parked_until: None,
             corked_until: None,
@@ -95,7 +106,7 @@ impl Connection {
     }
 
     #[inline]
-    pub fn receive(&mut self, bytes: &[u8]) {
+    pub fn receive(&mut self, bytes: &[u8], gaps: &Gaps) {
         if self.conversation.takes_input() && self.shed.error.is_none() {
             self.conversation.note_input(
                 bytes.len(),
@@ -103,6 +114,7 @@ impl Connection {
                 self.is_owed(),
             );
             self.liveness.note_input(bytes.len());
+            self.arrivals.note_input(bytes.len(), self.input.bytes().len(), gaps);
             self.input.tail().extend_from_slice(bytes);
             (self.is_starved, self.quiet_since) = (false, None);
             (self.is_one_pipeline, self.input_at) = (self.conversation.is_idle(), None);
@@ -134,7 +146,9 @@ impl Connection {
             self.has_read_backlog = true;
             self.intake.note_reading();
         }
-        was_backlogged
+        let is_sign = self.liveness.has_hung_up && count > 0;
+        self.watch.has_new_reply |= is_sign;
+        was_backlogged || is_sign
     }
 
     #[inline]
@@ -189,6 +203,7 @@ impl Connection {
         if self.conversation.is_stopping() {
             self.conversation.end_stopping_turn(now, self.input_state());
         }
+        self.review_presence(turn);
         let has_removals =
             self.conversation.end_turn(turn, self.input_at.unwrap_or(now), self.is_abandoned());
         self.end_turn(turn);
@@ -239,8 +254,8 @@ impl Connection {
     #[inline]
     fn resume_silence(&mut self, turn: &Turn) {
         let had_replies = self.has_read_backlog || !self.output().is_empty();
-        let has_left_after_gap = self.has_left_after_gap(turn.gaps, turn.now.time);
-        self.conversation.client.resume(turn, had_replies, has_left_after_gap);
+        let has_left = self.has_left(turn);
+        self.conversation.client.resume(turn, had_replies, has_left);
     }
 
     #[inline]
@@ -422,8 +437,13 @@ impl Connection {
     /// When it next needs a turn, even if nothing happens.
     #[inline]
     pub fn alarm(&self) -> Option<Time> {
-        let alarms =
-            [self.corked_until, self.parked_until, self.intake.alarm(), self.conversation.alarm()];
+        let alarms = [
+            self.corked_until,
+            self.parked_until,
+            self.watch.review_at,
+            self.intake.alarm(),
+            self.conversation.alarm(),
+        ];
         alarms.into_iter().flatten().min()
     }
 

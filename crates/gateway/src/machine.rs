@@ -17,9 +17,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_client_core::Core;
+use tidemark_client_core::{Core, Sighting};
 use tidemark_dpr::{Now, Time, WorldLine};
-use tidemark_proto::Loopback;
+use tidemark_proto::{Loopback, Moment};
 
 use self::contacts::Contacts;
 use self::endings::{Kills, Service};
@@ -96,7 +96,7 @@ pub struct Gateway {
     gaps: Gaps,
     contacts: Contacts,
     /// Since the last poll.
-    has_hang_ups: bool,
+    hang_ups: Vec<ConnectionId>,
     home: Option<Home>,
     watch_group: Option<u64>,
     loopback: Option<Loopback>,
@@ -134,7 +134,7 @@ impl Gateway {
             kills: Kills::default(),
             gaps: Gaps::default(),
             contacts: Contacts::default(),
-            has_hang_ups: false,
+            hang_ups: Vec::new(),
             home: None,
             watch_group: None,
             loopback: None,
@@ -148,6 +148,7 @@ impl Gateway {
         Gateway { commands: shared.process.add_thread(), shared, ..self }
     }
 
+    /// The connection may have `waited` for so long to be accepted.
     pub fn handle_accept(
         &mut self,
         now: Now,
@@ -155,7 +156,11 @@ impl Gateway {
         id: ConnectionId,
         peer: SocketAddr,
         port: Port,
+        waited: Duration,
     ) {
+        let called_after = core.moment(now).earlier_by(waited);
+        self.gaps.begin(called_after);
+        core.set_sighting(now.time, id.client(), Sighting::Unsure(called_after));
         let client_id = self.config.first_client_id + self.accepted;
         self.accepted += 1;
         self.shared.process.count_connection();
@@ -164,7 +169,7 @@ impl Gateway {
         if self.slots.len() <= id.0 {
             self.slots.resize_with(id.0 + 1, || None);
         }
-        let connection = Connection::new(conversation, now.time);
+        let connection = Connection::new(conversation, now.time, (called_after, self.gaps.poll));
         let holdings = Holdings::default();
         let slot = Slot {
             connection,
@@ -183,10 +188,32 @@ impl Gateway {
         self.slot(id).connection.conversation.speak_cluster(address);
     }
 
+    /// Its socket has input, and is not empty until [`handle_input`](Self::handle_input) says so.
+    #[inline]
+    pub fn handle_readable(&mut self, id: ConnectionId) {
+        let slot = self.slots[id.0].as_mut().expect("the driver names only what it has accepted");
+        slot.connection.arrivals.note_readable(&self.gaps);
+    }
+
+    /// Takes all that its socket holds.
     #[inline]
     pub fn handle_input(&mut self, id: ConnectionId, bytes: &[u8]) {
-        self.slot(id).connection.receive(bytes);
+        self.handle_some_input(id, bytes);
+        self.handle_emptied(id);
+    }
+
+    /// The same, but more may be left.
+    #[inline]
+    pub fn handle_some_input(&mut self, id: ConnectionId, bytes: &[u8]) {
+        let slot = self.slots[id.0].as_mut().expect("the driver names only what it has accepted");
+        slot.connection.receive(bytes, &self.gaps);
         self.wake(id);
+    }
+
+    /// None was left.
+    #[inline]
+    pub fn handle_emptied(&mut self, id: ConnectionId) {
+        self.slot(id).connection.arrivals.note_emptied();
     }
 
     /// The first `count` of the [`unsent`](Self::unsent) bytes are on their way.
@@ -258,7 +285,7 @@ impl Gateway {
         if !self.ready.is_empty()
             || self.topics.has_ended()
             || self.has_messages_left
-            || self.gaps.needs_poll()
+            || self.gaps.is_waking
         {
             return Some(Time(0));
         }
@@ -342,6 +369,7 @@ impl Gateway {
         self.fair_queue.remove(id, &mut slot.connection.flow);
         self.holdings = self.holdings - slot.holdings;
         self.topics.remove_all(id);
+        self.hang_ups.retain(|&other| other != id);
         self.contacts.untimed.remove(&id);
         slot.connection.conversation.unlist(core, &self.shared);
         if let Some(at) = slot.alarm {
@@ -427,7 +455,7 @@ impl Gateway {
             deadline,
             due: deadline,
             is_overdue,
-            is_backlog: false,
+            sent_after: Moment::LONG_AGO,
             may_be_given_up: false,
             awaits_hang_up: false,
             id,

@@ -10,7 +10,7 @@ use tidemark_dpr::{Attempt, Edge, MAX_SLOTS, SessionId, ShardId, Stamp, Version,
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::Busy;
+use crate::{Busy, Moment, StartBy};
 
 /// The most that one request's commands may take.
 pub const MAX_REQUEST_BYTES: usize = 64 << 20;
@@ -118,6 +118,8 @@ pub struct Request<'a> {
     pub after: Option<Edge>,
     pub stamp: Stamp,
     pub attempt: Attempt,
+    /// A write that has no receipt is [late](Outcome::Late) after this.
+    pub start_by: StartBy,
     /// For reads that will wait for their commit. Their outcome then names the version that last
     /// changed their keys, or version 0 if that is committed.
     pub asks_last_change: bool,
@@ -131,7 +133,7 @@ pub struct Request<'a> {
     pub reply_limit: ReplyLimit,
     /// Present if the receipt is to be kept under the session's name rather than the slot's.
     pub token: Option<TokenClaim>,
-    /// One or more encoded commands.
+    /// One or more encoded commands. None stand for those that the worker has [kept](Outcome::Late).
     pub commands: &'a [u8],
 }
 
@@ -207,6 +209,13 @@ pub enum Outcome {
     Blocked {
         was_first: bool,
     },
+    /// It came after its [`StartBy`]. If it `is_kept`, the next attempt on this link may leave its commands out.
+    Late {
+        now: Moment,
+        is_kept: bool,
+    },
+    /// A chain with no token has been [cancelled](StartBy::CANCELLED), so no attempt at it will ever run.
+    Cancelled,
 }
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -230,6 +239,7 @@ struct RequestHead {
     head: Head,
     after_shard: U16,
     stamp: U64,
+    start_by: [u8; 6],
 }
 
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -266,8 +276,8 @@ impl<'a> Request<'a> {
             version: self.after.map_or(0, |edge| edge.version.0).into(),
         };
         let after_shard = self.after.map_or(0, |edge| edge.shard.0).into();
-        let stamp = self.stamp.0.into();
-        out.extend_from_slice(RequestHead { head, after_shard, stamp }.as_bytes());
+        let (stamp, start_by) = (self.stamp.0.into(), self.start_by.to_bytes());
+        out.extend_from_slice(RequestHead { head, after_shard, stamp, start_by }.as_bytes());
         if let Some(TokenClaim { session, number, made_in }) = self.token {
             let (session, made_in) = (session.0.into(), made_in.0.into());
             let tail = ClaimTail { session, number: number.into(), made_in };
@@ -313,7 +323,7 @@ impl<'a> RequestFrame<'a> {
     /// Once inlined, it reads only the fields that its caller uses.
     #[inline(always)]
     pub fn decode(&self) -> Request<'a> {
-        let RequestHead { head, after_shard, stamp } = self.head;
+        let RequestHead { head, after_shard, stamp, start_by } = self.head;
         let after =
             Edge { shard: ShardId(after_shard.get()), version: Version(head.version.get()) };
         Request {
@@ -328,6 +338,7 @@ impl<'a> RequestFrame<'a> {
                 1 => Attempt::Again,
                 _ => Attempt::Retry,
             },
+            start_by: StartBy::from_bytes(*start_by),
             versions_waited: (head.code & !ASKS_LAST_CHANGE) >> WAITED_SHIFT,
             is_near_deadline: head.code & IS_NEAR_DEADLINE != 0,
             asks_last_change: head.code & ASKS_LAST_CHANGE != 0,
@@ -360,6 +371,8 @@ impl<'a> RequestFrame<'a> {
             Outcome::Doubted => (7, 0),
             Outcome::TooLong(bytes) => (8, bytes.into()),
             Outcome::Blocked { was_first } => (12, was_first.into()),
+            Outcome::Late { now, is_kept } => (15 + u8::from(is_kept), now.0),
+            Outcome::Cancelled => (17, 0),
         };
         let length = length_since(start, out);
         let (head, _) = Head::mut_from_prefix(&mut out[start..]).expect("it was appended");
@@ -395,6 +408,8 @@ impl<'a> Reply<'a> {
             12 => Outcome::Blocked { was_first: head.version.get() != 0 },
             13 => Outcome::Streamed(Version(head.version.get())),
             14 => Outcome::Held,
+            15 | 16 => Outcome::Late { now: Moment(head.version.get()), is_kept: head.code == 16 },
+            17 => Outcome::Cancelled,
             _ => return None,
         };
         Some(Reply {

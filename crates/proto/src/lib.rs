@@ -34,6 +34,7 @@ mod questions;
 mod readings;
 mod risk;
 mod stamp;
+mod start_by;
 mod status;
 mod ticket;
 mod token;
@@ -85,6 +86,7 @@ pub use questions::{Deletions, LogCheck, LogFault, Survey};
 pub use readings::{Latencies, Lost, LostCounts, Readings};
 pub use risk::{Dispute, Risk};
 pub use stamp::{DiskState, Stamp};
+pub use start_by::{Moment, StartBy, SteadyClock};
 pub use status::{
     ArchiveStatus, CloseCall, ClusterStatus, NodeSet, RollbackStatus, ShardStatus, WorkerStatus,
 };

@@ -75,6 +75,8 @@ pub enum ClientToWorker {
     /// Before `Subscribe`, from a gateway that has had no view, and so knows no cluster's id. A worker
     /// whose config has another name closes the link.
     OnlyIfNamed(NameDigest),
+    /// Among the requests. It is answered by `Clock`.
+    ReadClock,
 }
 
 /// Stands for a config's `name`.
@@ -154,6 +156,8 @@ pub enum WorkerToClient {
     /// Among the replies: come in two hops, through an entry to a group of this size. Or else directly.
     Hops(Option<GroupSize>),
     Grant(Grant),
+    /// What a request's [`StartBy`](crate::StartBy) goes by.
+    Clock(crate::Moment),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

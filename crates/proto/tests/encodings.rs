@@ -35,13 +35,14 @@ prop_compose! {
         attempt in select(&[Attempt::First, Attempt::Again, Attempt::Retry][..]),
         (asks_last_change, is_near_deadline, versions_waited) in (any::<bool>(), any::<bool>(), 0..=Request::MAX_VERSIONS_WAITED),
         reply_limit in any::<u32>().prop_map(|it| ReplyLimit::at_least(1 << (it % 32))),
+        start_by in any::<u64>().prop_map(|it| tidemark_proto::StartBy::at(tidemark_proto::Moment(it >> 16))),
         claim in option::of(any::<(u128, u64, u32)>()),
         commands in vec(any::<u8>(), 0..80),
     ) -> Request<'static> {
         let token = claim.map(|(id, number, made_in)| TokenClaim { session: SessionId(id), number, made_in: WorldLine(made_in) });
         let (worldline, shard, stamp) = (WorldLine(worldline), ShardId(shard), Stamp(stamp));
         let commands = commands.leak();
-        Request { worldline, shard, slot, serial, after, stamp, attempt, asks_last_change, versions_waited, is_near_deadline, is_plain: is_plain && token.is_none(), reply_limit, token, commands }
+        Request { worldline, shard, slot, serial, after, stamp, attempt, start_by, asks_last_change, versions_waited, is_near_deadline, is_plain: is_plain && token.is_none(), reply_limit, token, commands }
     }
 }
 
@@ -54,6 +55,9 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         Outcome::Doubted,
         Outcome::Stale,
         Outcome::Invalid,
+        Outcome::Cancelled,
+        Outcome::Late { now: tidemark_proto::Moment(7), is_kept: false },
+        Outcome::Late { now: tidemark_proto::Moment(1 << 40), is_kept: true },
     ][..];
     prop_oneof![
         select(refusals),

@@ -324,6 +324,7 @@ mod tests {
                 after: None,
                 stamp: Default::default(),
                 attempt: tidemark_dpr::Attempt::First,
+                start_by: tidemark_proto::StartBy::JUDGED,
                 asks_last_change: false,
                 is_plain: false,
                 versions_waited: 1,

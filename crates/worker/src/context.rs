@@ -42,8 +42,6 @@ pub(super) enum Timer {
 #[derive(Clone, Copy)]
 pub(super) struct Visitor {
     pub trust: Trust,
-    /// Zero for a link within this process.
-    pub accepted_at: Time,
     /// The id from its `Hello`, if it is a client.
     pub client: Option<ClientId>,
     pub restore: Option<RestoreId>,
@@ -55,14 +53,7 @@ pub(super) struct Visitor {
 
 impl Visitor {
     pub fn new(trust: Trust) -> Visitor {
-        Visitor {
-            trust,
-            accepted_at: Time(0),
-            client: None,
-            restore: None,
-            owner_in: None,
-            is_misdirected: false,
-        }
+        Visitor { trust, client: None, restore: None, owner_in: None, is_misdirected: false }
     }
 }
 

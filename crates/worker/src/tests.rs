@@ -25,6 +25,7 @@ mod attempts;
 mod chains;
 mod held_replies;
 mod holds;
+mod late;
 mod leases;
 mod logs;
 mod long_turns;
@@ -187,6 +188,7 @@ impl Rig {
             after: None,
             stamp: self.stamp,
             attempt,
+            start_by: tidemark_proto::StartBy::JUDGED,
             asks_last_change: false,
             versions_waited: self.versions_waited,
             is_near_deadline: false,

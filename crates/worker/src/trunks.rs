@@ -1,11 +1,8 @@
 //! Reading trunks, and forwarding their [channels](tidemark_proto::channels) to other workers.
 //!
-//! A worker forwards only while its lease lasts. What has waited in it through a pause or a cut may be a
-//! write that its client has since given up, and followed with others. So when it finds that its lease has
-//! ended, it closes every trunk that has forwarded, unread and unsent. Nor does it forward for a trunk that
-//! it accepted before then, since the request to do so may have waited too.
+//! A request may wait in a forwarder through a pause or a cut. That is harmless, since it says when it is
+//! [too late](tidemark_proto::StartBy).
 
-use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Now, Time};
 use tidemark_proto::Link;
 use tidemark_proto::channels::{Arrival, Channels, Role, ToForward};
@@ -16,33 +13,18 @@ use crate::requests::Batch;
 
 pub(super) struct Trunks {
     pub channels: Channels,
-    /// The latest turn that began without a lease.
-    lapsed_at: Time,
 }
 
 impl Default for Trunks {
     fn default() -> Trunks {
-        Trunks { channels: Channels::new(Role::Worker), lapsed_at: Time(0) }
+        Trunks { channels: Channels::new(Role::Worker) }
     }
 }
 
 impl Worker {
-    /// Call it before a turn's events, since a grant among them would hide the lapse, and before a round.
-    #[inline]
-    pub(super) fn stop_forwarding_without_lease(&mut self, now: Now) {
-        if !self.cx.uplink.has_lease(now) && !planted("forward without a lease") {
-            self.trunks.lapsed_at = now.time;
-            for trunk in self.trunks.channels.forwarding() {
-                reached("channels: a forwarder's lease ends");
-                self.close(now.time, trunk);
-            }
-        }
-    }
-
     #[inline]
     pub(super) fn tick_trunks(&mut self, now: Now) {
         if self.trunks.channels.next_deadline().is_some_and(|due| due <= now.time) {
-            self.stop_forwarding_without_lease(now);
             self.close_broken_channels(now.time);
             self.publish_tail();
             self.trunks.channels.space_packets(self.cx.grants.packet_gap());
@@ -83,7 +65,7 @@ impl Worker {
                 Arrival::Opened { link, trust } => {
                     self.cx.set_visitor(link, Visitor::new(trust));
                 }
-                Arrival::Forward(asked) => self.forward(now.time, trunk, asked),
+                Arrival::Forward(asked) => self.forward(asked),
                 Arrival::Frames(..) | Arrival::Shared(..) => self.close(now.time, trunk),
             }
         }
@@ -94,10 +76,7 @@ impl Worker {
     }
 
     /// It calls no address but that of a process in the view.
-    fn forward(&mut self, now: Time, trunk: Link, asked: ToForward) {
-        if self.cx.visitor(trunk).is_none_or(|it| it.accepted_at <= self.trunks.lapsed_at) {
-            return self.close(now, trunk);
-        }
+    fn forward(&mut self, asked: ToForward) {
         let mut members = self.cx.view.iter().flat_map(|view| view.layout.members());
         let to = members.find(|(_, it)| it.incarnation == asked.to).map(|(_, it)| it.address);
         self.trunks.channels.forward(asked, to, &mut self.cx.links);

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A620.
 """A node that starts while it is cut off keeps the writes of clients that have hung up, and runs them over later confirmed ones.
 
 Promise: a gateway that has been "cut off for a lease" reads each connection to its end, "and drops that write if the client has hung up".

@@ -2,7 +2,7 @@
 
 Promise: "any client may send it again, on any connection", if it stops resending well within `seconds`.
 
-Trigger: orders whose names live for 2 s are sent to a gateway that is paused, then to one that is cut off from the other nodes,
+Trigger: orders whose names live for 8 s are sent to a gateway that is paused, then to one that is cut off from the other nodes,
 and then to one that is cut off from its clients too. Each client sends its order elsewhere at once, and keeps its first
 connection open. The fault ends after the names have expired.
 
@@ -19,7 +19,7 @@ from rig.network import cut, heal, silence
 from rig.processes import signal_all
 from rig.slots import tag_for
 
-SECONDS = 3600 if CONTROL else 2
+SECONDS = 3600 if CONTROL else 8
 PORTS = {"fast": FAST, "durable": DURABLE, "session": PORT, "begun": PORT}
 
 fleet = start_fleet(3, 3, {"op_timeout_ms": 30000})
@@ -44,8 +44,8 @@ def play(fault, begin, end):
     """Returns the first connections, so that they stay open."""
     clients = {f"{fault}-{kind}": Client(port, address(2), 60, kind == "begun") for kind, port in PORTS.items()}
     need(all(client("PING") == "PONG" for client in clients.values()) and fleet.healthy(40), "the cluster does not serve")
-    # A token's order is repeated without its token. No home can judge one that is already on its way there.
-    verbs = {} if fault == "cut" else {f"{fault}-{verb}": verb for verb in ["DO", "RETRY"]}
+    # A token's order is repeated without its token.
+    verbs = {f"{fault}-{verb}": verb for verb in ["DO", "RETRY"]}
     clients |= {name: Client(FAST, address(2), 60) for name in verbs}
     heads = {name: ["SESSION", verb, answered(clients[name]("SESSION", "NEW"))] for name, verb in verbs.items()}
     begin()
@@ -58,7 +58,7 @@ def play(fault, begin, end):
     elsewhere = Client(DURABLE, address(0))
     time.sleep(0 if fault == "paused" else 2)
     answered(elsewhere.many([order(name) for name in clients]))
-    time.sleep(2.5)
+    time.sleep(8.5)
     end()
     await_run(f"{fault}-lasting", "an order whose name lives for an hour")
     await_run(f"{fault}-new", "a new order behind the old ones", lambda: stock.send(order(f"{fault}-new")))

@@ -1,4 +1,3 @@
-# Expected to fail: open bug B628.
 """The native libraries go on resending a `chain_once` that its caller has given up, until after its key has expired. It runs twice.
 
 Promise: an order "happens once, whichever sessions send it" (clients/README.md), if callers "stop resending well within" its seconds

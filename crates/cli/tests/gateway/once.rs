@@ -38,7 +38,7 @@ fn a_repeat_gets_the_first_outcome_on_every_port_until_the_key_goes() {
         assert_eq!(raw.call("DEL {a}2"), ":1");
         assert_eq!(raw.call(&second), DONE);
     }
-    let (mut raw, gift) = (Raw::on(&cluster, 0, Durable), once("brief 1", "INCR gifts"));
+    let (mut raw, gift) = (Raw::on(&cluster, 0, Durable), once("brief 8", "INCR gifts"));
     assert_eq!(raw.call(&gift), "[:1]");
     eventually("the key to expire", || raw.call(&gift) == "[:2]");
     eventually("every record and receipt to go", || {
@@ -58,6 +58,7 @@ fn a_bad_name_or_a_key_that_holds_something_else_changes_nothing() {
     for (bad, why) in [
         ("CHAIN ONCE", "-ERR a chain with ONCE needs"),
         ("CHAIN ONCE k 0 2 INCR n", "-ERR a chain with ONCE needs"),
+        ("CHAIN ONCE k 7 2 INCR n", "-ERR a chain with ONCE needs a key, and then from 8 "),
         ("CHAIN ONCE k soon 2 INCR n", "-ERR a chain with ONCE needs"),
         ("CHAIN ONCE k 60", "-ERR a chain needs"),
         ("CHAIN ONCE k 2 INCR n", "-ERR a chain's commands each follow"),

@@ -138,7 +138,7 @@ fn a_long_request_with_room_for_its_reply_does_not_wait_behind_a_crowd_without()
     for limit in [small; 100].into_iter().chain([large]) {
         let (shard, mode, session) = (ShardId(0), Mode::Native, script.core.new_session());
         let call = Call { shard, commands: b"op", operations: 1, mode, deadline: None };
-        script.core.submit_within(script.now, session, call, limit, 0);
+        script.core.submit_for(script.now, session, call, limit, Default::default(), 0);
     }
     script.sent().into_iter().for_each(|sent| script.answer(sent, Outcome::Deferred));
     let mut leaders = [(); 2].map(|()| {

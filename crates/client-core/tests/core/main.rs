@@ -6,6 +6,7 @@ mod common;
 mod doubt;
 mod feed;
 mod lanes;
+mod late;
 mod mirrors;
 mod pacing;
 mod readings;

@@ -18,15 +18,16 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use slab::Slab;
+use tidemark_command::chain;
 use tidemark_dpr::cache::prefetch;
 use tidemark_dpr::{Now, Time, WorldLine};
-use tidemark_proto::{Point, View};
-use tidemark_runtime::PollingPolicy;
+use tidemark_proto::{Point, ReplyLimit, View};
+use tidemark_runtime::{Clock, PollingPolicy};
 
 use super::job::{Awaits, Job, Outcome};
 use super::lock;
 use super::uncommitted::{Owner, Uncommitted};
-use crate::{Call, Completion, Core, Failure, Lent, Mode, Reactor, Replies};
+use crate::{Call, Completion, Core, Failure, Lent, Mode, Origin, Reactor, Replies};
 
 /// A driver that no task has turned for this long is left to the pool's thread.
 pub const UNLED_AFTER: Duration = Duration::from_millis(1);
@@ -37,6 +38,8 @@ const LONGEST_POLL: Duration = Duration::from_micros(20);
 const CANDIDATES: usize = 16;
 /// Abandoned waits are ended once there may be this many, and they may be half of all the calls.
 const MIN_ABANDONED: usize = 64;
+/// Commands that have been abandoned are looked for at most this often, since that looks at every call.
+const ABANDON_EVERY: Duration = Duration::from_millis(50);
 /// Results are handed out this many at a time, so that no task waits long for the lock.
 const RESULTS_PER_LOCK: usize = 32;
 /// A leader usually wakes no more tasks than fit in its thread's own run queue, which in tokio holds 256.
@@ -77,6 +80,8 @@ struct Calls {
     submitted: usize,
     /// How many calls have been abandoned since the waits among them were last ended.
     abandoned: usize,
+    /// When the first was abandoned that the core has yet to be told of.
+    abandoned_at: Option<Now>,
     is_stopped: bool,
 }
 
@@ -85,6 +90,8 @@ struct Calls {
 struct Inbox {
     jobs: Vec<(Key, Lent, Job, usize)>,
     commands: Vec<u8>,
+    /// When the first of its chains was called for.
+    chained_at: Option<Now>,
 }
 
 struct Io {
@@ -159,6 +166,9 @@ impl Driver {
             if job.shard.is_some() { state.session.take() } else { state.session.clone() };
         calls.inbox.jobs.push((key, Lent { session, seen: state.seen }, job, command.len()));
         calls.inbox.commands.extend_from_slice(command);
+        if command.starts_with(&chain::PREFIX) {
+            calls.inbox.chained_at.get_or_insert_with(|| Clock::new().now());
+        }
         calls.newest[calls.submitted % CANDIDATES] = key.0;
         calls.submitted = calls.submitted.wrapping_add(1);
         let is_leader = *calls.leader.get_or_insert(key) == key;
@@ -251,6 +261,7 @@ impl Driver {
             Slot::Done(..) | Slot::Stopped if is_abandoned => Some(calls.slots.remove(key.0)),
             _ if is_abandoned => {
                 calls.abandoned += 1;
+                calls.abandoned_at.get_or_insert_with(|| Clock::new().now());
                 Some(std::mem::replace(&mut calls.slots[key.0], Slot::Abandoned))
             }
             Slot::Waiting(_) => {
@@ -308,13 +319,14 @@ impl Driver {
     /// Starts the jobs that have come, and hands out results. The `leader` looks for its own.
     fn turn(&self, io: &mut Io, now: Now, leader: Option<Key>, uses_multiplexer: bool) {
         let Io { reactor, inbox, woken, commands_running, active_at, followed, .. } = io;
-        let has_many_abandoned = {
+        let (has_many_abandoned, abandoned_at) = {
             let mut calls = lock(&self.calls);
             if calls.is_stopped {
                 return;
             }
             std::mem::swap(&mut calls.inbox, inbox);
-            calls.abandoned >= MIN_ABANDONED.max(calls.slots.len() / 2)
+            let abandoned_at = calls.abandoned_at.take_if(|at| now.since(*at) >= ABANDON_EVERY);
+            (calls.abandoned >= MIN_ABANDONED.max(calls.slots.len() / 2), abandoned_at)
         };
         // Never fewer than it starts, or results would pile up in a program that has fallen behind.
         let most_results = leader.map_or(usize::MAX, |_| RESULTS_PER_POLL.max(inbox.jobs.len()));
@@ -325,6 +337,9 @@ impl Driver {
             // Only the wall clock shows that a session has aged through a suspension.
             let now = reactor.now_afresh();
             *commands_running += inbox.start(reactor.core(), now);
+        }
+        if let Some(at) = abandoned_at {
+            self.limit_abandoned_commands(reactor.core(), now, at);
         }
         if has_many_abandoned {
             self.end_abandoned_waits(reactor.core(), now);
@@ -396,6 +411,13 @@ impl Driver {
         drop((calls, log));
         drop(own_waker);
         ControlFlow::Continue(())
+    }
+
+    /// Whoever dropped a session may since have written through another, so its command must not start late.
+    #[cold]
+    fn limit_abandoned_commands(&self, core: &mut Core<Tag>, now: Now, at: Now) {
+        let (calls, since) = (lock(&self.calls), core.moment(now).earlier_by(now.since(at)));
+        core.abandon(since, |tag| matches!(calls.slots[tag.key.0], Slot::Abandoned));
     }
 
     /// A session may begin and drop any number of waits while nothing commits.
@@ -482,6 +504,7 @@ impl Inbox {
     #[inline]
     fn start(&mut self, core: &mut Core<Tag>, now: Now) -> usize {
         let (mut unread, mut count) = (&self.commands[..], 0);
+        let age = self.chained_at.take().map_or(Duration::ZERO, |at| now.since(at));
         for (key, state, Job { shard, timeout, owner, awaits }, length) in self.jobs.drain(..) {
             let commands = unread.split_off(..length).expect("a job comes with its command");
             let deadline = timeout.deadline(now.time);
@@ -491,7 +514,8 @@ impl Inbox {
                 Some(shard) => {
                     let call =
                         Call { shard, commands, operations: 1, mode: Mode::Native, deadline };
-                    core.submit(now, state, call, tag);
+                    let origin = Origin { age, ..Origin::default() };
+                    core.submit_for(now, state, call, ReplyLimit::NONE, origin, tag);
                 }
                 None => match awaits {
                     Awaits::Commit => core.wait_committed(now, state, deadline, tag),

@@ -124,13 +124,17 @@ impl Line {
         self.cords.iter().any(|cord| cord.jack.replies.has_mail())
     }
 
-    /// Gives the core what the I/O threads have brought.
+    /// Takes what the I/O threads have brought.
     #[inline]
-    pub fn deliver<T>(&mut self, now: Now, core: &mut Core<T>) {
+    pub fn collect(&mut self) {
         self.bell.get_up();
         for Cord { jack, incoming, .. } in &mut self.cords {
             jack.replies.collect(incoming);
         }
+    }
+
+    /// Hands the core what has been collected.
+    pub fn deliver<T>(&mut self, now: Now, core: &mut Core<T>) {
         for cord in &mut self.cords {
             cord.incoming.read(|note, frames| match note {
                 Note::Frames { link, .. } if core.links().is_open(link) => {

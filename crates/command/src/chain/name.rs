@@ -67,6 +67,9 @@ impl<'a> Name<'a> {
     /// No outcome is longer.
     pub const MAX_OUTCOME_BYTES: usize = 64 << 10;
 
+    /// An attempt must begin within half of them, which has to outlast a timeout and a lease.
+    pub const MIN_SECONDS: u64 = 8;
+
     /// Appends a name to a request that so far has only its prefix.
     pub fn encode(out: &mut Vec<u8>, database: Database, key: &[u8], seconds: &[u8]) {
         out.extend_from_slice(&MARK);

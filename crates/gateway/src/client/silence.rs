@@ -44,8 +44,8 @@ pub(super) struct Silence {
     had_written: bool,
     /// The client has stopped sending, perhaps because it has given up.
     has_hung_up: bool,
-    /// It did so after a [gap](crate::thread::Gaps), so it may have had later writes confirmed elsewhere.
-    has_left_after_gap: bool,
+    /// It did so, and has not been seen for a lease. So it may have had later writes confirmed elsewhere.
+    has_left: bool,
     /// How much has come since all was last answered.
     piece_bytes: usize,
     /// How many writes without a token that has started.
@@ -105,9 +105,9 @@ impl Client {
 
     /// Accounts for the time since [`pause`](Self::pause). Call it before any reply is written.
     #[inline]
-    pub fn resume(&mut self, turn: &Turn, had_replies: bool, has_left_after_gap: bool) {
+    pub fn resume(&mut self, turn: &Turn, had_replies: bool, has_left: bool) {
         let (now, is_untimed, it) = (turn.now.time, self.is_untimed(), &mut self.silence);
-        it.has_left_after_gap |= has_left_after_gap;
+        it.has_left |= has_left;
         if (had_replies && !self.library.is_go_redis) || !it.is_owed {
             // No further piece of a large pipeline would have been so long in coming.
             let may_go_on = it.is_owed || now < it.since + turn.config.op_timeout;
@@ -180,10 +180,14 @@ impl Client {
         })
     }
 
-    /// Whether it has left after a gap, so that none of its writes may run any more.
+    pub fn has_left(&self) -> bool {
+        self.silence.has_left
+    }
+
+    /// Whether it has left, so that none of its writes may run any more.
     #[inline]
     pub fn has_left_writes_behind(&self) -> bool {
-        self.silence.has_left_after_gap && self.has_written_without_token
+        self.silence.has_left && self.has_written_without_token
     }
 
     /// Whether a pipeline's first write must wait for any plain commands before it. They were sent
@@ -201,7 +205,7 @@ impl Client {
     pub fn may_have_given_up(&self, due: Time) -> bool {
         let Silence { since, too_long_until, unread_until, .. } = self.silence;
         let covers = |until| due <= until || (self.library.is_go_redis && since < until);
-        self.silence.has_left_after_gap
+        self.silence.has_left
             || unread_until.is_some_and(covers)
             || (self.may_resend() && too_long_until.is_some_and(covers))
     }

@@ -1,7 +1,5 @@
 //! Transactions and chains, as they are gathered, and the watches that guard them.
 
-use std::time::Duration;
-
 use tidemark_command::chain::{Chain, ChainError, Name, Rules};
 use tidemark_command::{
     Command, Database, Route, Watcher, chain, encode_command, parse_int, slot_of,
@@ -59,9 +57,9 @@ impl Transaction {
         !self.name.is_empty()
     }
 
-    /// For how long the outcome of a `CHAIN ONCE` is kept.
-    pub fn lifetime(&self) -> Option<Duration> {
-        Name::split(&self.name).ok()?.0.map(Name::lifetime)
+    /// Whether it is a `CHAIN ONCE`.
+    pub fn is_order(&self) -> bool {
+        matches!(Name::split(&self.name), Ok((Some(_), _)))
     }
 
     /// A command was refused, so `EXEC` will be too.

@@ -44,7 +44,8 @@ impl Connection {
         };
         let heard_at = Time((now - Time(0)).saturating_sub(contact.silent_for).as_nanos() as u64);
         let is_all_read = !contact.has_unread_input && self.presence() == Presence::There;
-        let was_paused = turn.core.absence(turn.now).is_some() && self.contact_expiry(turn) <= now;
+        let is_doubted = turn.gaps.is_waking || self.liveness.doubted_at.is_some();
+        let was_paused = is_doubted && self.contact_expiry(turn) <= now;
         if was_paused {
             let delay = HANG_UP_DELAY * if is_all_read { 1 } else { MAX_DELAYS };
             if now < *self.liveness.doubted_at.get_or_insert(now) + delay {

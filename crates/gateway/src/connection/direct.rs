@@ -24,9 +24,11 @@ impl Connection {
         if self.is_being_read_out(turn) || turn.now.time < self.liveness.awaited_until {
             return;
         }
+        self.review_presence(turn);
         let is_fresh =
             |due| turn.now.time < due && !self.conversation.client.may_have_given_up(due);
         if self.deadlines.next().is_some_and(is_fresh)
+            && turn.core.is_seen(turn.now.time, turn.id.client())
             && turn.holdings.has_usual_room()
             && !self.is_backlogged()
             && self.shed.is_empty()

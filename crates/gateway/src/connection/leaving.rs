@@ -1,21 +1,22 @@
-//! Whether a connection's client is still there, above all after a [gap](crate::thread::Gaps).
+//! Reading a connection to its end after a [gap](crate::thread::Gaps), since its hang-up may lie behind its input.
 
 use std::time::Duration;
 
 use tidemark_dpr::Time;
+use tidemark_proto::Moment;
 
 use super::Connection;
 use crate::client::Presence;
 use crate::thread::{Gaps, Poll, Turn};
 
 /// If a client has gone, its machine answers a reply with a reset within this time.
-const RESET_DELAY: Duration = Duration::from_millis(100);
+pub(super) const RESET_DELAY: Duration = Duration::from_millis(100);
 
 /// TCP resends one segment at a time, so a hang-up follows its write only after a delayed acknowledgement.
 pub(super) const HANG_UP_DELAY: Duration = Duration::from_millis(100);
 /// A hang-up may lie behind all that two machines' socket buffers hold. A client that sends more was
 /// still there after the gap.
-const MAX_READ_OUT_BYTES: usize = 16 << 20;
+pub(super) const MAX_READ_OUT_BYTES: usize = 16 << 20;
 /// The delay begins again if this much has come in it, but only so many times.
 const BACKLOG_BYTES: usize = 16 << 10;
 pub(super) const MAX_DELAYS: u32 = 10;
@@ -40,9 +41,9 @@ pub struct Backlog {
 #[derive(Default)]
 pub struct Liveness {
     pub backlog: Backlog,
-    opened_at: Time,
+    pub opened_at: Time,
     /// Its end has been announced, though input may be left before that.
-    has_hung_up: bool,
+    pub has_hung_up: bool,
     has_new_input: bool,
     read_out: Option<ReadOut>,
     last_input_in: Poll,
@@ -70,6 +71,12 @@ impl Liveness {
         self.read_out.iter_mut().for_each(|it| it.bytes += bytes);
     }
 
+    /// Whether anything may hide a hang-up.
+    #[inline]
+    pub fn is_in_doubt(&self, turn: &Turn) -> bool {
+        turn.gaps.suspects(self.opened_at, turn.now.time) || self.doubted_at.is_some()
+    }
+
     #[inline]
     pub fn wants_more(&self, unread: usize) -> bool {
         self.read_out.is_some() && unread < MAX_READ_OUT_BYTES
@@ -86,10 +93,17 @@ impl Connection {
         self.liveness.has_hung_up = true;
     }
 
-    /// Whether its writes may have been overtaken by their own client.
-    #[inline]
-    pub fn has_left_after_gap(&self, gaps: &Gaps, now: Time) -> bool {
-        self.liveness.has_hung_up && gaps.suspects(self.liveness.opened_at, now)
+    /// When to look again, if a gap may still be hiding a hang-up.
+    pub(super) fn hidden_until(&self, turn: &Turn) -> Option<Time> {
+        let (now, gaps, it) = (turn.now.time, turn.gaps, &self.liveness);
+        let is_empty = self.is_starved
+            && self.arrivals.unread_since().is_none()
+            && gaps.read_through > gaps.noticed_in;
+        let is_read_out = it.read_out_after == gaps.noticed_in || is_empty;
+        match it.doubted_at.is_some() || (!is_read_out && gaps.suspects(it.opened_at, now)) {
+            true => Some(now),
+            false => (now < it.awaited_until).then_some(it.awaited_until),
+        }
     }
 
     pub(super) fn presence(&self) -> Presence {
@@ -98,6 +112,16 @@ impl Connection {
             true => Presence::There,
             false => Presence::Unknown,
         }
+    }
+
+    /// The earliest that the next command may have been sent.
+    #[inline]
+    pub(super) fn sent_after(&mut self, turn: &mut Turn) -> Moment {
+        let arrived_after = self.arrivals.sent_after(self.input.bytes().len());
+        if self.liveness.backlog.bytes == 0 {
+            return arrived_after;
+        }
+        arrived_after.min(turn.core.moment(turn.now).earlier_by(turn.gaps.age(turn.now.time)))
     }
 
     /// Call it before the turn notes when the latest input came.
@@ -193,6 +217,7 @@ impl Connection {
     /// So the first of them does not wait for a share.
     pub(super) fn refuse_unread_writes(&mut self, turn: &Turn) {
         self.flow.admit_one();
+        self.watch.is_lost_until = turn.now.time + RESET_DELAY;
         self.conversation.client.note_unread(turn, turn.now.time + RESET_DELAY);
     }
 }

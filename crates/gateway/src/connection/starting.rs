@@ -24,7 +24,9 @@ const CONFIRM_POLL: Duration = Duration::from_millis(5);
 impl Connection {
     #[inline]
     pub(super) fn start_commands(&mut self, turn: &mut Turn) -> bool {
-        if self.is_being_read_out(turn) {
+        let is_being_read_out = self.is_being_read_out(turn);
+        self.review_presence(turn);
+        if is_being_read_out {
             return true;
         }
         turn.awaits_hang_up = turn.now.time < self.liveness.awaited_until;
@@ -80,7 +82,7 @@ impl Connection {
             self.starve();
             return Ok(false);
         };
-        (turn.due, turn.is_backlog) = (due, self.liveness.backlog.bytes > 0);
+        (turn.due, turn.sent_after) = (due, self.sent_after(turn));
         turn.is_overdue = due <= turn.now.time;
         turn.may_be_given_up = self.conversation.client.may_have_given_up(due);
         let began = self.liveness.awaited_since.take().unwrap_or(turn.now.time);

@@ -10,9 +10,7 @@
 //! of its own on every port, waits for no other command, holds none up, and halts nothing.
 //!
 //! Its client may have sent it elsewhere without hanging up, and that attempt's outcome will expire. So it
-//! is not begun once it may be half as old as its name's seconds. The other half is for its way to the home.
-
-use std::time::Duration;
+//! is not begun once it may be half as old as its name's seconds. The other half is for its client's repeats.
 
 use tidemark_client_core::{Answer, Failure, Mode};
 use tidemark_dpr::{Session, ShardId};
@@ -22,11 +20,6 @@ use super::dispatch::Step;
 use super::pending::{Dispatch, Pending};
 use crate::command::{Port, Refusal, Start, Transaction, Wait, read_whole};
 use crate::thread::Turn;
-
-/// How long the current command may still begin, if it is a `CHAIN ONCE`.
-pub fn time_to_begin(turn: &mut Turn, chain: &Transaction) -> Option<Duration> {
-    Some((chain.lifetime()? / 2).saturating_sub(turn.command_age()))
-}
 
 impl Conversation {
     /// A command that must wait is offered again, so nothing of it is kept meanwhile.
@@ -38,9 +31,8 @@ impl Conversation {
     }
 
     pub fn exec_chain(&mut self, turn: &mut Turn) -> Start<Step> {
-        let time_left = self.transaction().and_then(|chain| time_to_begin(turn, chain));
-        if self.client.may_resend() && time_left.is_some() {
-            return self.start_lone_chain(turn, time_left);
+        if self.client.may_resend() && self.transaction().is_some_and(Transaction::is_order) {
+            return self.start_lone_chain(turn);
         }
         self.require_session_if(true)?;
         if self.port == Port::Session {
@@ -62,14 +54,14 @@ impl Conversation {
             operations: 1,
             mode,
             deadline: turn.deadline,
-            time_left,
+            origin: turn.origin_of_chain(true),
         };
         let pending = Pending::Chain { shard: to.shard, bytes };
         self.submit(turn, session, to, pending);
         Ok(Step::Taken)
     }
 
-    fn start_lone_chain(&mut self, turn: &mut Turn, time_left: Option<Duration>) -> Start<Step> {
+    fn start_lone_chain(&mut self, turn: &mut Turn) -> Start<Step> {
         self.allow_attempt(turn, true, true)?;
         let chain = self.transaction.take().expect("the caller checked");
         let slot = chain.encode_chain(turn.scratch, self.database)?;
@@ -84,7 +76,7 @@ impl Conversation {
             operations: 1,
             mode: Mode::Plain,
             deadline: turn.deadline,
-            time_left,
+            origin: turn.origin_of_chain(true),
         };
         let session = turn.core.new_session();
         self.submit(turn, session, to, Pending::LoneChain { shard, bytes });

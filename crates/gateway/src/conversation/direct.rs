@@ -15,7 +15,7 @@ use std::sync::LazyLock;
 use tidemark_client_core::Core;
 use tidemark_command::{Command, Database, Route, SPECS, encode_command, shard_of};
 use tidemark_dpr::{Attempt, ClientId, RanAt, ShardId};
-use tidemark_proto::{Reply, ReplyLimit, Request, Token, TokenClaim};
+use tidemark_proto::{Reply, ReplyLimit, Request, StartBy, Token, TokenClaim};
 
 use super::Conversation;
 use super::cluster::admission::Applicant;
@@ -145,6 +145,7 @@ impl Conversation {
             after: None,
             stamp: turn.core.stamp(),
             attempt: Attempt::First,
+            start_by: StartBy::JUDGED,
             asks_last_change: false,
             versions_waited: 0,
             is_near_deadline: false,

@@ -3,9 +3,7 @@
 //! It keeps its place in the queue, with a note of what to do next. A request whose replies prove
 //! too long is deferred, and sent again when it is first in line and there is room for them.
 
-use std::time::Duration;
-
-use tidemark_client_core::{Answer, Call, Failure, Lent, Mode};
+use tidemark_client_core::{Answer, Call, Failure, Lent, Mode, Origin};
 use tidemark_dpr::{Session, ShardId, Time};
 
 use super::Conversation;
@@ -22,8 +20,7 @@ pub struct Dispatch {
     pub operations: u32,
     pub mode: Mode,
     pub deadline: Time,
-    /// For a `CHAIN ONCE`: how long it may still begin.
-    pub time_left: Option<Duration>,
+    pub origin: Origin,
 }
 
 /// What to do when a session's request completes.
@@ -117,7 +114,7 @@ impl Conversation {
     /// command wait for them.
     #[inline]
     pub fn submit(&mut self, turn: &mut Turn, session: Session, to: Dispatch, pending: Pending) {
-        let Dispatch { shard, operations, mode, deadline, time_left } = to;
+        let Dispatch { shard, operations, mode, deadline, origin } = to;
         let is_first = self.queue.is_first();
         let deadline = self.step_end(turn, deadline, is_first);
         let demand = Demand {
@@ -140,14 +137,7 @@ impl Conversation {
         }
         let call =
             Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
-        turn.core.submit_in_time(
-            turn.now,
-            Lent { session, seen },
-            call,
-            grant.limit,
-            time_left,
-            tag,
-        );
+        turn.core.submit_for(turn.now, Lent { session, seen }, call, grant.limit, origin, tag);
         if is_withheld {
             turn.core.note_withheld();
         }

@@ -157,7 +157,13 @@ impl Conversation {
             (if operations > 1 { turn.scratch.clone() } else { Vec::new() }, turn.deadline);
         let run = SentRun { shard, deadline, sent: operations, unsent: 0, has_write, commands };
         let session = self.take_session();
-        let to = Dispatch { shard, operations, mode: Mode::Native, deadline, time_left: None };
+        let to = Dispatch {
+            shard,
+            operations,
+            mode: Mode::Native,
+            deadline,
+            origin: turn.origin(has_write),
+        };
         self.submit(turn, session, to, Pending::Run(run));
         if is_last && has_write && self.client.may_resend() {
             turn.core.expect_wait(shard);
@@ -233,7 +239,7 @@ impl Conversation {
             operations: 1,
             mode: Mode::Native,
             deadline,
-            time_left: None,
+            origin: turn.origin(run.has_write),
         };
         let rest = SentRun { sent: 1, unsent: run.unsent - 1, ..run };
         let session = self.take_session();

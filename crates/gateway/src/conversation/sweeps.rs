@@ -74,7 +74,7 @@ impl Conversation {
             operations: 1,
             mode: Mode::Plain,
             deadline: sweep.due,
-            time_left: None,
+            origin: turn.origin(sweep.is_write()),
         };
         self.submit(turn, session, to, Pending::Sweep(sweep));
     }

@@ -1,21 +1,20 @@
-//! `SESSION NEW`, `DO` and `RETRY`. A token's session is unpacked, lent to the client for one request, and
+//! `SESSION NEW`, `DO`, `RETRY` and `ABORT`. A token's session is unpacked, lent to the client for one request, and
 //! packed again.
 
 use std::time::Duration;
 
-use tidemark_client_core::{Answer, Failure, Mode, TokenAge};
+use tidemark_client_core::{Answer, Failure, Mode, Origin, TokenAge};
 use tidemark_command::Database;
 use tidemark_dpr::{Session, SessionId, ShardId, Standing, Time};
 use tidemark_proto::{BadToken, Basis, EraId, Release, Token};
 
 use super::Conversation;
-use super::chain::time_to_begin;
 use super::cluster::admission::Applicant;
 use super::dispatch::Step;
 use super::pending::{Dispatch, Pending};
 use crate::command::{
-    Refusal, Start, Transaction, Verb, Wait, Words, encode, is_whole_word, read_whole,
-    runs_scripts, slot_for_clients,
+    Refusal, Start, Transaction, Verb, Wait, Words, encode, is_chain_word, is_whole_word,
+    read_whole, runs_scripts, slot_for_clients,
 };
 use crate::resp::Writer;
 use crate::thread::Turn;
@@ -96,10 +95,31 @@ impl Conversation {
         Ok(Step::Taken)
     }
 
+    #[inline]
     pub fn start_token_call(
         &mut self,
         turn: &mut Turn,
         is_retry: bool,
+        text: &[u8],
+        args: &[&[u8]],
+    ) -> Start<Step> {
+        self.start_attempt(turn, (is_retry, false), text, args)
+    }
+
+    /// A retry that begins nothing, for an order that is too old to be sent again.
+    pub fn abort_chain(&mut self, turn: &mut Turn, text: &[u8], args: &[&[u8]]) -> Start<Step> {
+        if !is_chain_word(args[0]) {
+            return Err(
+                Refusal::other("SESSION ABORT takes only a CHAIN; use SESSION RETRY").into()
+            );
+        }
+        self.start_attempt(turn, (true, true), text, args)
+    }
+
+    fn start_attempt(
+        &mut self,
+        turn: &mut Turn,
+        (is_retry, is_cancelled): (bool, bool),
         text: &[u8],
         args: &[&[u8]],
     ) -> Start<Step> {
@@ -129,7 +149,10 @@ impl Conversation {
         {
             return Ok(step);
         }
-        let time_left = transaction.as_ref().and_then(|chain| time_to_begin(turn, chain));
+        let origin = match transaction {
+            Some(_) => Origin { is_cancelled, ..turn.origin_of_chain(false) },
+            None => turn.origin(false),
+        };
         let (shard, slot, is_write) = match transaction {
             Some(chain) if chain.is_chain() => {
                 let slot = chain.encode_chain(turn.scratch, database)?;
@@ -163,7 +186,7 @@ impl Conversation {
         } else {
             Mode::Token { stamp, made_in }
         };
-        let to = Dispatch { shard, operations: 1, mode, deadline: turn.deadline, time_left };
+        let to = Dispatch { shard, operations: 1, mode, deadline: turn.deadline, origin };
         self.submit(turn, session, to, Pending::TokenCall(token_call));
         Ok(Step::Taken)
     }

@@ -17,8 +17,8 @@ pub(super) struct Contacts {
     pub untimed: BTreeSet<ConnectionId>,
     review_at: Time,
     is_due: bool,
-    /// After a pause, all requests stay held while this is so.
-    pub is_undecided: bool,
+    /// After a pause: some client is neither seen nor given up yet.
+    is_undecided: bool,
 }
 
 impl Contacts {

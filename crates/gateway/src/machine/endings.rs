@@ -67,11 +67,11 @@ impl Gateway {
     /// The peer has closed its side, though some of its input may be unread. Say so before that input.
     pub fn handle_hang_up(&mut self, id: ConnectionId) {
         self.slot(id).connection.note_hang_up();
-        self.has_hang_ups = true;
+        self.hang_ups.push(id);
         self.wake(id);
     }
 
-    /// The peer will send no more. What it has sent still runs, except after a gap.
+    /// The peer will send no more. What it has sent still runs, for as long as it is seen to take its replies.
     pub fn handle_end(&mut self, id: ConnectionId) {
         self.slot(id).connection.end_input();
         self.handle_hang_up(id);
@@ -127,22 +127,22 @@ impl Gateway {
         self.connection(id).conversation.client.has_spoken()
     }
 
-    /// Call it once after each poll, before any request can be sent.
+    /// Call it once after each poll. Whoever may have left is taken off the watch before that poll counts for the rest.
     #[inline]
     pub(crate) fn review_gaps(&mut self, now: Now, core: &mut Core<Tag>) {
-        let is_new = self.gaps.review(now, core);
-        let has_hang_ups = std::mem::take(&mut self.has_hang_ups);
-        if is_new || (has_hang_ups && self.gaps.suspects(Time(0), now.time)) {
-            core.give_up(now, |tag| {
-                let connection = self.connection(tag.connection);
-                connection.has_left_after_gap(&self.gaps, now.time)
-                    && connection.conversation.client.has_written_without_token()
-            });
+        let mut doubted = std::mem::take(&mut self.hang_ups);
+        if self.gaps.review(now, core) {
+            let open = self.slots.iter().zip(0..).filter(|(slot, _)| slot.is_some());
+            doubted.extend(open.map(|(_, index)| ConnectionId(index)));
         }
+        for id in doubted {
+            let (slot, mut turn) = self.slot_and_turn(now, core, id);
+            if slot.connection.doubt_presence(&mut turn) {
+                self.wake(id);
+            }
+        }
+        core.note_look(now.time, self.gaps.looked_at);
         self.contacts.tick(now.time);
-        if !self.contacts.is_undecided {
-            self.gaps.attend(now, core);
-        }
     }
 
     pub(super) fn wake_all(&mut self) {

@@ -297,7 +297,8 @@ impl Lanes {
             Call { shard, commands: turn.scratch, operations, mode, deadline: Some(deadline) };
         let on_deferral =
             if is_last_try || gives_way { OnDeferral::Fail } else { OnDeferral::WaitAndTell };
-        turn.core.submit_batch(turn.now, session, call, grant.limit, on_deferral, tag);
+        let origin = turn.origin(has_write);
+        turn.core.submit_batch(turn.now, session, call, (grant.limit, on_deferral), origin, tag);
         if self.is_durable {
             turn.core.note_withheld();
         }

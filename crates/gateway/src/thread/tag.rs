@@ -6,6 +6,14 @@ use tidemark_proto::WaiterId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub usize);
 
+impl ConnectionId {
+    /// What the core knows its client by.
+    #[inline]
+    pub(crate) fn client(self) -> u32 {
+        self.0 as u32
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchId(pub u32);
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tidemark_client_core::Core;
+use tidemark_client_core::{Core, Origin};
 use tidemark_command::{Route, shard_of};
 use tidemark_dpr::{Now, ShardId, Time};
-use tidemark_proto::{ReplyLimit, View};
+use tidemark_proto::{Moment, ReplyLimit, View};
 
 use super::fair_queue::Work;
 use super::gaps::Gaps;
@@ -44,8 +44,8 @@ pub struct Turn<'a> {
     pub due: Time,
     /// Whether that command has already waited for the whole timeout.
     pub is_overdue: bool,
-    /// Whether it may have waited through the latest [gap](Gaps).
-    pub is_backlog: bool,
+    /// The earliest that it may have been sent.
+    pub sent_after: Moment,
     /// Whether its client may have stopped waiting for it, and sent it again elsewhere.
     pub may_be_given_up: bool,
     /// Whether word of that may be on its way, so that no write without a token starts yet.
@@ -91,14 +91,15 @@ impl Turn<'_> {
         self.is_overdue.then_some(self.now.time)
     }
 
-    /// How long ago the current command may have been sent, if a gap has held it up. Otherwise zero.
-    pub fn command_age(&mut self) -> Duration {
-        let since_arrival = (self.now.time + self.config.op_timeout) - self.due;
-        let since_gap = self.is_backlog.then(|| self.gaps.age(self.now.time));
-        // A pause since the latest poll is not yet known as a gap.
-        since_gap
-            .max(self.core.absence(self.now))
-            .map_or(Duration::ZERO, |it| it.max(since_arrival))
+    /// A write with no token starts only while its client is seen to be there.
+    #[inline]
+    pub fn origin(&self, is_tokenless_write: bool) -> Origin {
+        Origin { client: is_tokenless_write.then_some(self.id.client()), ..Origin::default() }
+    }
+
+    /// The same for the current command, which may be an order.
+    pub fn origin_of_chain(&mut self, is_tokenless: bool) -> Origin {
+        Origin { age: self.core.moment(self.now) - self.sent_after, ..self.origin(is_tokenless) }
     }
 
     #[inline]

@@ -10,6 +10,7 @@ mod flood;
 mod gaps;
 mod halt;
 mod intake;
+mod late;
 mod messages;
 mod operators;
 mod order;

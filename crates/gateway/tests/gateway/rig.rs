@@ -16,8 +16,8 @@ use tidemark_gateway::{
 };
 use tidemark_proto::{
     BlockingHead, ClientToWorker, Delivery, Event, Feed, Frame, Frames, Layout, Link, Member,
-    Message, Node, Outcome, Parts, Phase, Placement, Published, Release, Revision, Settings,
-    TokenKey, TrustedToWorker, View, WorkerToClient,
+    Message, Moment, Node, Outcome, Parts, Phase, Placement, Published, Release, Revision,
+    Settings, TokenKey, TrustedToWorker, View, WorkerToClient,
 };
 
 pub const OP_TIMEOUT_MS: u64 = 3000;
@@ -116,7 +116,7 @@ impl Rig {
     pub fn connect_stock(&mut self, port: Port) -> ConnectionId {
         let id = ConnectionId(self.connections);
         self.connections += 1;
-        self.gateway.handle_accept(self.now, &mut self.core, id, address(), port);
+        self.gateway.handle_accept(self.now, &mut self.core, id, address(), port, Duration::ZERO);
         id
     }
 
@@ -192,6 +192,11 @@ impl Rig {
     /// Whether the oldest asks not to be deferred any longer.
     pub fn is_request_urgent(&self) -> bool {
         matches!(Frames(&self.requests[0].1).next(), Some(Ok(Frame::Request(it))) if it.is_near_deadline)
+    }
+
+    /// The worker finds that the oldest request has come too late. The gateway has no turn yet.
+    pub fn deliver_lateness(&mut self) {
+        self.deliver(Outcome::Late { now: Moment(1 << 40), is_kept: false }, &Reply::Nil);
     }
 
     /// Leaves the oldest request for last.

@@ -191,16 +191,6 @@ impl Channels {
         trunk.channels.iter().for_each(|it| self.release(it.holder, Broken::Trunk, links));
     }
 
-    /// The trunks that hold, or may bring, something that is to be passed on.
-    pub fn forwarding(&self) -> Vec<Link> {
-        self.trunks.iter().flatten().filter(|it| it.has_forwarded).map(|it| it.link).collect()
-    }
-
-    /// The trunks that have something waiting for a round.
-    pub fn gathering(&self) -> Vec<Link> {
-        self.rounds.waiting.clone()
-    }
-
     #[inline]
     fn place_of(&self, link: Link) -> Option<Place> {
         *self.places.get(link.index())?
@@ -240,7 +230,6 @@ impl Channels {
         let trunk = trunk_in(&mut self.trunks, trunk).expect("channels open on a live trunk");
         let number = trunk.free.pop().unwrap_or(trunk.channels.len() as u16);
         trunk.put(number, opening, &mut self.rounds, links);
-        trunk.has_forwarded |= matches!(holder, Holder::Forwarder(_));
         let place = trunk.hold(number, holder);
         if let Holder::Link(link) = holder {
             *entry(&mut self.places, link) = Some(place);

@@ -102,7 +102,6 @@ impl Channels {
         let far = self.open(onward, Holder::Forwarder(near), opening, links);
         let trunk = trunk_in(&mut self.trunks, near.trunk).expect("it has just asked");
         trunk.channels[usize::from(near.number)].holder = Holder::Forwarder(far);
-        trunk.has_forwarded = true;
     }
 
     #[inline(always)]

@@ -249,7 +249,8 @@ fn a_broken_trunk_closes_both_halves_of_its_channels_and_says_which_broke() {
     net.settle();
     assert_eq!(net.hosts[CLIENT].broken, [(first.0, Broken::Channel)]);
     let Host { channels, links, .. } = &mut net.hosts[FORWARDER];
-    channels.forwarding().into_iter().for_each(|trunk| channels.end(trunk, links));
+    let trunks: Vec<_> = channels.trunks.iter().flatten().map(|it| it.link).collect();
+    trunks.into_iter().for_each(|trunk| channels.end(trunk, links));
     net.settle();
     assert_eq!(net.hosts[CLIENT].broken[1..], [(second.0, Broken::Trunk)]);
     assert_eq!(net.hosts[OWNERS[1]].broken, [(second.1, Broken::Trunk)]);

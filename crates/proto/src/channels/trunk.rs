@@ -59,14 +59,12 @@ pub(super) struct Trunk {
     pub shared: Bytes,
     /// Until the pong comes.
     pub pinged_at: Option<Time>,
-    pub has_forwarded: bool,
 }
 
 impl Trunk {
     pub fn new(link: Link, origin: Origin) -> Trunk {
-        let (gathered, channels, free, in_use, shared, pinged_at, has_forwarded) =
-            Default::default();
-        Trunk { link, origin, gathered, channels, free, in_use, shared, pinged_at, has_forwarded }
+        let (gathered, channels, free, in_use, shared, pinged_at) = Default::default();
+        Trunk { link, origin, gathered, channels, free, in_use, shared, pinged_at }
     }
 
     #[inline]

@@ -8,6 +8,7 @@
 //! Half are sent as `CHAIN ONCE`. They come in pairs, which different clients send at about the same time.
 
 use tidemark_command::Reply;
+use tidemark_command::chain::Name;
 use tidemark_dpr::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -95,7 +96,8 @@ impl Workload {
     fn name(&self, chain: OpId) -> Option<(ShardId, u32, u32)> {
         let (number, seconds) = match self.naming(chain) {
             Naming::None => return None,
-            Naming::Brief => (chain.serial, 1),
+            Naming::Brief if self.extras.has_brief_names => (chain.serial, 1),
+            Naming::Brief => (chain.serial, Name::MIN_SECONDS as u32),
             Naming::Repeated | Naming::Contested => (chain.serial & !1, u32::MAX),
         };
         let shard = self.hash(13, chain.shard, number) % self.shards() as u64;

@@ -237,13 +237,16 @@ pub struct Extras {
     /// Whether the [queue workload](crate::queues) runs beside this one.
     #[serde(default)]
     pub has_queues: bool,
+    /// Whether some names last only a second, which no real worker allows.
+    #[serde(default)]
+    pub has_brief_names: bool,
 }
 
 /// One run's operations. Threads may share it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Workload {
     seed: u64,
-    extras: Extras,
+    pub(super) extras: Extras,
     /// For each shard, a hash tag that it owns.
     tags: Vec<u32>,
     /// For each shard, and then for chains.

@@ -14,6 +14,7 @@ use tidemark_membership::BeingFreed;
 use tidemark_proto::{ClusterStatus, WorkerId, Zone, Zones};
 
 use super::dice::Dice;
+use super::late_starts::LateStarts;
 use super::network::{Host, Me, Network, Pid, Socket, address};
 use super::shape::Shape;
 use super::tail::TailBytes;
@@ -156,6 +157,7 @@ pub struct Env {
     pub nodes: usize,
     pub store: Store,
     pub history: History,
+    pub late_starts: LateStarts,
     /// The first fault of a storm has begun, and the last has not.
     pub is_storming: bool,
     /// The faults are over, and players do only what it takes to learn their operations' fate.
@@ -218,6 +220,7 @@ impl Env {
             nodes: shape.founders.len(),
             store: Store::default(),
             history,
+            late_starts: LateStarts::default(),
             is_storming: false,
             is_settling: false,
             has_blank_lone_node: false,

@@ -7,6 +7,7 @@
 
 mod dice;
 mod env;
+mod late_starts;
 mod nemesis;
 mod network;
 mod orphans;
@@ -89,6 +90,11 @@ pub struct Args {
     /// Give zones to every seed that has two copies, and not to one in five
     #[arg(long)]
     zones: bool,
+    // It is off so that the older seeds tell the same stories. Turn it on after a change to how the gateway or
+    // the client sends writes (journal/1020-every-attempt-has-a-last-moment.md).
+    /// Add clients that give up and hang up, and check that no write starts late. Not in release builds
+    #[arg(long)]
+    impatient_clients: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -131,6 +137,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         has_chains: args.chains,
         has_queues: args.queues,
         has_cluster_clients: args.cluster_clients,
+        has_impatient_clients: args.impatient_clients,
         has_zones: args.zones,
         has_mirrors: args.mirrors,
         may_draw_mirrors: true,
@@ -192,6 +199,7 @@ pub struct Campaign {
     pub has_chains: bool,
     pub has_queues: bool,
     pub has_cluster_clients: bool,
+    pub has_impatient_clients: bool,
     pub has_mirrors: bool,
     /// Whether every seed that has two copies has zones too. Otherwise one in five has.
     pub has_zones: bool,
@@ -213,6 +221,7 @@ impl Default for Campaign {
             has_chains: false,
             has_queues: false,
             has_cluster_clients: false,
+            has_impatient_clients: false,
             has_mirrors: false,
             has_zones: false,
             may_draw_mirrors: false,

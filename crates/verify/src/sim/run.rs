@@ -14,6 +14,7 @@ use super::dice::Dice;
 use super::env::{Env, OPERATOR_HOST, PLAYER_HOSTS};
 use super::nemesis::Nemesis;
 use super::players::auditor::Auditor;
+use super::players::impatient::ImpatientClients;
 use super::players::library::WithLibrary;
 use super::players::native::GameServer;
 use super::players::operator::Operator;
@@ -94,6 +95,7 @@ pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
         && seed % MIRRORS_IN.1 < MIRRORS_IN.0;
     shape.has_cluster_clients = campaign.has_cluster_clients;
     let world = &mut World::new(Env::new(shape, dice));
+    world.env.late_starts.is_on = campaign.has_impatient_clients;
     found(world);
     if world.env.shape.weather != Weather::Storm || world.env.dice.chance(0.9) {
         await_health(world)?;
@@ -184,6 +186,10 @@ pub fn add_players(world: &mut World) {
         }
     }
     add_plain_players(world);
+    if world.env.late_starts.is_on {
+        let client = (PLAYER_HOSTS[0], Role::Client, Trust::Client);
+        world.spawn(client, |env, _, _| ImpatientClients::new(env));
+    }
     if world.env.shape.has_cluster_clients {
         add_cluster_players(world);
     }

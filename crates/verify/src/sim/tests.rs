@@ -52,6 +52,7 @@ mod full_shard;
 mod full_workers;
 mod idle_gateways;
 mod lagging_store;
+mod late_starts;
 mod long_jobs;
 mod lost_shards;
 mod mirrors;

@@ -16,7 +16,7 @@ use super::process::Program;
 use super::servers::{
     CoordinatorProcess, GatewayProcess, RelayProcess, SupervisorProcess, WorkerProcess,
 };
-use super::trace;
+use super::{late_starts, trace};
 
 /// No turn of an event loop is free, so one that always wants another cannot stop time.
 const TURN: Duration = Duration::from_micros(20);
@@ -325,6 +325,7 @@ impl World {
             return;
         };
         let process = self.processes[pid.0].as_mut().expect("its sockets closed with it");
+        late_starts::note_arrival(&mut self.env, (process.me.host, socket), &arrival);
         process.inbox.push((socket, arrival));
         // A process that is slow to wake finds several things waiting.
         if self.env.dice.chance(0.1) {

@@ -7,14 +7,15 @@
 
 use std::fmt::Display;
 
-use tidemark_command::chain::{Chain, Name, require_simple};
+use tidemark_command::chain::{Chain, ChainError, require_simple};
 use tidemark_command::{Command, shard_of};
-use tidemark_dpr::probe::planted;
-use tidemark_dpr::{Attempt, Caller, ChainNumber, Claim, Now};
+use tidemark_dpr::probe::{note_start, planted};
+use tidemark_dpr::{Caller, ChainNumber, Claim, Now};
 use tidemark_proto::{Link, ONE_CHAIN_CLAIM, Outcome, Request, RequestFrame, Trust};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Chains, Cost, Operation, Turn};
+use crate::Tuning;
 use crate::context::{Context, Visitor};
 use crate::requests::admit::{NOT_SERVING, admit_to_reading, admit_to_turn};
 use crate::requests::{MAX_JUMP, MAX_UNSENT_BYTES, Requests};
@@ -53,6 +54,9 @@ impl Chains {
         let outcome = match outcome {
             Outcome::Streamed(version) if !planted("chains: a refusal claims to have parts") => {
                 Outcome::Ran(version)
+            }
+            Outcome::Late { now: moment, .. } => {
+                Outcome::Late { now: moment, is_kept: requests.late.keep(now.time, link, &request) }
             }
             other => other,
         };
@@ -96,13 +100,14 @@ impl Chains {
         if let Err(refusal) = admit_to_reading(&requests.budget, commands.len()) {
             return Ok(refusal);
         }
+        let moment = requests.clock.watch(now);
         let mut turn = Turn { now, requests, runner: &mut self.runner };
         let (chain, run) = parse(commands, &mut turn)?;
         let shards = view.settings.shards;
         if shard_of(chain.home_slot(), shards) != shard {
             return Err("a chain must be sent to the shard of its name or its first command".into());
         }
-        let window = cx.config.tuning.max_unsettled_chains;
+        let Tuning { max_unsettled_chains: window, min_order_lifetime, .. } = cx.config.tuning;
         let outcome =
             operation.admit(cx, &mut turn, Cost::Writes(&run, commands.len()), |home, with| {
                 if let Some(outcome) = home.answer_known_chain(now.time, (request, claim), body) {
@@ -110,18 +115,16 @@ impl Chains {
                 }
                 // Only now, since a repeat of an earlier release's chain must get that one's reply.
                 require_simple_steps(chain)?;
+                if chain.name().is_some_and(|name| name.lifetime() < min_order_lifetime) {
+                    return Err(ChainError::Lifetime.to_string());
+                }
                 if let Some(name) = chain.name()
                     && let Some(outcome) = home.answer_by_name(with, (request, claim), name, body)
                 {
                     return Ok(outcome);
                 }
-                let is_old =
-                    |name: Name| self.stamps.is_old(now.time, claim.stamp, name.lifetime());
-                if claim.number == ONE_CHAIN_CLAIM
-                    && claim.attempt != Attempt::Retry
-                    && chain.name().is_some_and(is_old)
-                {
-                    return Ok(Outcome::Doubted);
+                if request.start_by.has_passed(moment) && !planted("begin a late chain") {
+                    return Ok(home.refuse_late_chain(now.time, moment, (request, claim), body));
                 }
                 if claim.number != ONE_CHAIN_CLAIM
                     && home.receipts.is_closed(claim.stamp, run.may_grow)
@@ -141,6 +144,7 @@ impl Chains {
                 {
                     Outcome::Deferred
                 } else {
+                    note_start(commands);
                     let (number, record) = home.open_chain(now, (chain, claim), after);
                     self.drivers.add(home, number, &record, shards);
                     body.extend_from_slice(&number.placeholder());

@@ -18,7 +18,6 @@
 //! | [`peers`] | Carries steps to other workers, in batches |
 //! | [`queues`] | Keeps the chains that wait for a shard or a key |
 //! | [`serve`] | Runs other workers' steps, and drops the receipts and holds that are no longer needed |
-//! | [`stamps`] | Tells an attempt at a named chain that has been held up |
 //! | [`withheld`] | Keeps those steps' results until they are mirrored |
 
 mod begin;
@@ -28,7 +27,6 @@ mod drivers;
 mod peers;
 mod queues;
 mod serve;
-mod stamps;
 mod withheld;
 
 use tidemark_command::chain::{Role, Step};
@@ -38,7 +36,6 @@ use tidemark_store::StepRunner;
 
 use self::drivers::Drivers;
 use self::peers::Peers;
-use self::stamps::Stamps;
 use self::withheld::Withheld;
 use super::context::{Context, Timer};
 use super::requests::admit::{Applicant, Conditions, Cost, NOT_SERVING, admit};
@@ -50,7 +47,6 @@ use super::shard::{Shard, StepContext};
 pub(super) struct Chains {
     drivers: Drivers,
     peers: Peers,
-    stamps: Stamps,
     withheld: Withheld,
     runner: StepRunner,
     floors_due: Time,

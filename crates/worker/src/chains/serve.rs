@@ -149,7 +149,6 @@ impl Chains {
         }
         let Some(view) = cx.view.as_ref().filter(|_| now >= self.floors_due) else { return };
         self.floors_due = now + ASK_FLOORS_EVERY;
-        self.stamps.note(now, view.frontier.stamp());
         let mut own_holds = Vec::new();
         cx.shards.for_each_untouched(|shard| {
             for id in shard.may_log().then(|| shard.old_holds()).into_iter().flatten() {

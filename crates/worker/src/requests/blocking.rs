@@ -69,7 +69,10 @@ impl Requests {
                 self.waiters
                     .add(cx, Waiter { name, link, shard: id, wants, bytes, asked_at, woken_until });
             }
-            Some((Outcome::Busy(_) | Outcome::Deferred | Outcome::TooLong(_), _)) => {}
+            Some((
+                Outcome::Busy(_) | Outcome::Deferred | Outcome::TooLong(_) | Outcome::Late { .. },
+                _,
+            )) => {}
             _ => self.waiters.remove(cx, link, name),
         }
     }

@@ -14,7 +14,7 @@ use crate::shard::Shard;
 
 impl Requests {
     /// Takes the requests at the start of `bytes`, running the batch whenever it is full. Returns
-    /// the rest, which may begin with a chain.
+    /// the rest, which may begin with a chain, or with a request whose commands were [kept](super::late).
     #[inline]
     pub fn read<'a>(
         &mut self,
@@ -30,6 +30,7 @@ impl Requests {
                 self.execute(cx, now, batch);
             } else if let Some((frame, rest)) = RequestFrame::split(bytes)
                 && !frame.commands.starts_with(&chain::PREFIX)
+                && !frame.commands.is_empty()
             {
                 bytes = rest;
                 self.handle_request(cx, now, link, frame, batch);

@@ -38,6 +38,7 @@ impl Requests {
     #[inline(never)]
     pub fn run_in_order(&mut self, cx: &mut Context, now: Now, link: Link, mut bytes: &[u8]) {
         let is_open = cx.may_answer(now);
+        self.clock.watch(now);
         let (mut batch, mut have_all_run, mut was_full) = (Batch::new(), true, true);
         while have_all_run && was_full {
             bytes = self.gather_simple(cx, link, bytes, &mut batch);

@@ -9,6 +9,7 @@ mod blocking;
 mod durable_reads;
 mod gather;
 mod in_order;
+mod late;
 mod waiters;
 
 use std::collections::BTreeMap;
@@ -16,12 +17,13 @@ use std::collections::BTreeMap;
 use tidemark_command::reply::{Item, Reader};
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{Caller, Now, ShardId, Sweep, Time, Version};
-use tidemark_proto::{Busy, Link, Outcome, Release, View};
+use tidemark_proto::{Busy, Link, Outcome, Release, SteadyClock, View};
 use tidemark_store::{Hint, MAX_BATCH};
 
 use self::admit::{Applicant, Conditions, Cost, NOT_SERVING, admit};
 pub(super) use self::batch::Batch;
 use self::durable_reads::DurableReads;
+use self::late::LateRequests;
 use self::waiters::Waiters;
 use super::Tuning;
 use super::backpressure::Logs;
@@ -49,6 +51,9 @@ pub(super) struct Requests {
     pub budget: Budget,
     pub waiters: Waiters,
     pub durable_reads: DurableReads,
+    /// Says whether an attempt is late.
+    pub clock: SteadyClock,
+    pub late: LateRequests,
     /// How many have been given to shards.
     pub count: u64,
     /// The bytes of large replies that each connection has been given in this turn.
@@ -137,6 +142,7 @@ impl Requests {
         }
         batch.prefetch(&cx.shards);
         let is_open = cx.may_answer(now);
+        self.clock.watch(now);
         self.count += batch.len() as u64;
         batch.drain(
             #[inline(always)]
@@ -221,7 +227,11 @@ impl Requests {
                 let aside =
                     (!shard.is_writable).then(|| shard.begin_unlogged(now.time, request.after));
                 shard.set_publisher(publisher);
-                let mut outcome = shard.execute(now, pending, hint, &mut self.budget, out);
+                let clocks = (now, self.clock.at(now.time));
+                let mut outcome = shard.execute(clocks, pending, hint, &mut self.budget, out);
+                if let Outcome::Late { is_kept, .. } = &mut outcome {
+                    *is_kept = run.blocking.is_none() && self.late.keep(now.time, *link, &request);
+                }
                 if aside.is_some_and(|earlier| !shard.end_unlogged(*earlier)) {
                     out.truncate(start);
                     outcome = Outcome::Deferred;
@@ -287,6 +297,7 @@ impl Requests {
 
     /// Returns whether more keys or receipts may be due.
     pub fn expire(&mut self, cx: &mut Context, now: Now) -> bool {
+        self.late.expire(now.time);
         let Some(view) = cx.view.as_ref().filter(|_| cx.is_open_for_work()) else {
             return false;
         };

@@ -2,11 +2,11 @@
 
 use tidemark_command::{Keys, Reply, split_annex};
 use tidemark_dpr::cache::prefetch_end;
-use tidemark_dpr::probe::{Dependency, note_dependency, planted, reached};
+use tidemark_dpr::probe::{Dependency, note_dependency, note_start, planted, reached};
 use tidemark_dpr::{
     Attempt, Caller, Claim, Edge, Now, RanAt, Seq, SlotCost, Stamp, Time, Verdict, Version,
 };
-use tidemark_proto::{Outcome, Request, TokenClaim};
+use tidemark_proto::{Moment, Outcome, Request, TokenClaim};
 use tidemark_store::{Changes, Execution, Hint, Limits, Refusal, Trial};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -22,7 +22,7 @@ impl Shard {
     #[inline(always)]
     pub fn execute(
         &mut self,
-        now: Now,
+        (now, moment): (Now, Moment),
         pending: &Pending,
         hint: &Hint,
         budget: &mut Budget,
@@ -37,7 +37,7 @@ impl Shard {
         let cost =
             run.needs_slot_room.then(|| self.receipts.slot_cost(*client, frame.decode().slot));
         if run.is_write
-            && let Some(outcome) = self.check_write(now.time, pending, cost, budget, out)
+            && let Some(outcome) = self.check_write((now.time, moment), pending, cost, budget, out)
         {
             return outcome;
         }
@@ -56,6 +56,7 @@ impl Shard {
         self.load_meter.add_unprefetched(run.count - 1);
         let is_failure = || matches!(Reply::decode(&out[start..]), Ok((Reply::Error(_), _)));
         if run.is_write && !(planted("keep no receipt of a failure") && is_failure()) {
+            note_start(frame.commands);
             self.keep_receipt(&claim_of(pending), &out[start..]);
             self.hash.follow(self.changes.redo());
         }
@@ -75,11 +76,11 @@ impl Shard {
         });
     }
 
-    /// The outcome of a write that must not run: it has run before, or may have, or finds no room.
+    /// The outcome of a write that must not run: it has run before, or may have, or is late, or finds no room.
     #[inline(always)]
     fn check_write(
         &mut self,
-        now: Time,
+        (now, moment): (Time, Moment),
         pending: &Pending,
         cost: Option<SlotCost>,
         budget: &mut Budget,
@@ -115,6 +116,9 @@ impl Shard {
                 }
                 return Some(outcome);
             }
+        }
+        if frame.decode().start_by.has_passed(moment) && !planted("run a late write") {
+            return Some(self.refuse_late(now, moment, claim_of(pending)));
         }
         if let Request { token: Some(token), attempt, stamp, .. } = frame.decode() {
             if attempt != Attempt::Retry && self.may_be_late(token, stamp) {

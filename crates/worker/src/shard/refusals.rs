@@ -10,7 +10,7 @@
 use tidemark_command::Reply;
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{Attempt, Caller, Claim, Time};
-use tidemark_proto::{Outcome, Request};
+use tidemark_proto::{Moment, ONE_CHAIN_CLAIM, Outcome, Request, StartBy};
 use tidemark_store::Refusal;
 
 use super::Shard;
@@ -20,7 +20,9 @@ use crate::run::{Pending, Run};
 const RUN_TOO_LARGE: &str =
     "ERR too much for one request, so none of it ran; send fewer commands at once";
 const OUT_OF_MEMORY: &str = "OOM command not allowed when used memory > 'maxmemory'.";
-/// About what a receipt of that takes. It is spent as work, so that a turn of them is weighed.
+const CANCELLED: &str = "LATE this order could not begin within half of its seconds, so this attempt \
+    did not run; another with its name may have, and its key may have expired since";
+/// About what a receipt of a refusal takes. It is spent as work, so that a turn of them is weighed.
 const REFUSAL_RECEIPT_BYTES: usize = 256;
 /// However little data a shard has, its receipts may take this much while memory is short.
 const MIN_RECEIPT_ROOM_BYTES: usize = 1 << 20;
@@ -219,6 +221,36 @@ impl Shard {
         self.not_run(now, claim, Outcome::TooLong(reply_bytes as u32))
     }
 
+    /// Refuses an attempt that came too late. That says nothing of any other.
+    #[cold]
+    pub(super) fn refuse_late(&mut self, now: Time, moment: Moment, claim: Claim) -> Outcome {
+        reached("worker: refuses a late attempt");
+        self.not_run(now, Some(claim), Outcome::Late { now: moment, is_kept: false })
+    }
+
+    /// The same, unless its sender has cancelled it. A receipt then binds every attempt, whatever the clocks say.
+    #[cold]
+    pub fn refuse_late_chain(
+        &mut self,
+        now: Time,
+        moment: Moment,
+        (request, claim): (&Request, &Claim),
+        out: &mut Vec<u8>,
+    ) -> Outcome {
+        if request.start_by != StartBy::CANCELLED {
+            return self.refuse_late(now, moment, *claim);
+        }
+        if claim.number == ONE_CHAIN_CLAIM {
+            return self.refuse_run(now, Some(*claim), RunRefusal::Cancelled, out);
+        }
+        let start = out.len();
+        Reply::Error(CANCELLED.into()).encode(out);
+        self.record_operation(request.after, now);
+        self.counts.operations += 1;
+        self.keep_receipt(claim, &out[start..]);
+        self.ran()
+    }
+
     /// A request that is refused still lets its session's last receipt go.
     #[cold]
     pub(super) fn not_run(&mut self, now: Time, claim: Option<Claim>, outcome: Outcome) -> Outcome {
@@ -233,6 +265,8 @@ impl Shard {
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
 pub(super) enum RunRefusal {
+    /// It is a chain that its sender no longer wants begun.
+    Cancelled = 0xFB,
     /// Its command must wait for data.
     Blocked = 0xFC,
     /// Its replies would pass the limit that its sender gave.
@@ -245,7 +279,8 @@ pub(super) enum RunRefusal {
 impl RunRefusal {
     #[inline]
     pub fn in_place_of(replies: &[u8]) -> Option<RunRefusal> {
-        [RunRefusal::Blocked, RunRefusal::TooLong, RunRefusal::OutOfMemory, RunRefusal::TooLarge]
+        use RunRefusal::{Blocked, OutOfMemory, TooLarge, TooLong, Cancelled};
+        [Cancelled, Blocked, TooLong, OutOfMemory, TooLarge]
             .into_iter()
             .find(|&it| replies == [it as u8])
     }
@@ -253,6 +288,7 @@ impl RunRefusal {
     #[cold]
     pub fn answer(self, out: &mut Vec<u8>) -> Outcome {
         match self {
+            RunRefusal::Cancelled => Outcome::Cancelled,
             RunRefusal::Blocked => Outcome::Blocked { was_first: false },
             RunRefusal::TooLong => Outcome::TooLong(0),
             RunRefusal::OutOfMemory => Outcome::Refused,

@@ -162,24 +162,3 @@ fn a_late_attempt_at_a_repeat_does_not_run_once_the_key_has_gone() {
         assert_eq!(bank.shard(HOME).chain_counts().begun, 1);
     }
 }
-
-#[test]
-fn an_attempt_with_no_token_that_has_been_held_up_opens_no_chain_until_it_is_sent_again() {
-    let mut bank = Bank::new();
-    let old = bank.rig.view.frontier.stamp();
-    bank.commit();
-    (0..2).for_each(|_| bank.pass_ms(10_000));
-    let fresh = bank.rig.view.frontier.stamp();
-    for (attempt, stamp, begun) in [
-        (Attempt::First, old, 0),
-        (Attempt::Again, old, 0),
-        (Attempt::Retry, old, 1),
-        (Attempt::First, fresh, 2),
-    ] {
-        (bank.rig.session.0, bank.rig.stamp) = (bank.rig.session.0 + 1, stamp);
-        let line = format!("chain once {{b}}{begun};incr b");
-        let frame = bank.rig.attempt(attempt, tidemark_proto::ONE_CHAIN_CLAIM, &line);
-        bank.rig.worker.handle_event(bank.now, Event::Received(bank.rig.visitor, frame.into()));
-        assert_eq!(bank.shard(SHARD).chain_counts().begun, begun, "{attempt:?}");
-    }
-}

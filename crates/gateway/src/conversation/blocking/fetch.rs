@@ -254,7 +254,7 @@ impl Conversation {
             deadline: Some(turn.deadline),
         };
         let tag = turn.tag(Purpose::Fetch(head.waiter));
-        turn.core.submit_within(turn.now, session, call, grant.limit, tag);
+        turn.core.submit_for(turn.now, session, call, grant.limit, turn.origin(is_write), tag);
         if is_withheld {
             turn.core.note_withheld();
         }

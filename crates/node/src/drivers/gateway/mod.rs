@@ -17,13 +17,14 @@ use std::thread;
 use std::time::Duration;
 
 use mio::Waker;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_client::{Options, Reactor, Switchboard};
-use tidemark_dpr::NodeId;
+use tidemark_dpr::{NodeId, Now};
 use tidemark_gateway::{Gateway, GatewayConfig, Port, Ports};
 use tidemark_proto::Trust;
-use tidemark_runtime::{Security, Tls};
+use tidemark_runtime::{Clock, Security, Tls};
 
 use self::event_loop::{Arrival, Driver};
 use self::sharing::LinkSharing;
@@ -42,6 +43,8 @@ const FILES_PER_LOCAL_LINK: usize = 3;
 /// Connections accepted and not yet taken up by their thread. The rest wait in the kernel.
 const MAX_ARRIVALS: usize = 1024;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// How often an idle listener is seen to be empty, which dates the next connection.
+const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 /// How long a connection is silent before TCP asks whether its peer is still there.
 const KEEPALIVE: Duration = Duration::from_secs(60);
 
@@ -120,8 +123,8 @@ pub fn run(mut options: GatewayOptions) -> Result<(), GatewayError> {
     }
     let ports =
         options.listen.iter().flat_map(|&ip| ports_of(options.ports).map(move |it| (ip, it)));
-    let listeners = ports
-        .map(|(ip, (number, kind))| Ok((blocking_listener(SocketAddr::new(ip, number))?, kind)));
+    let listeners =
+        ports.map(|(ip, (number, kind))| Ok((listener_at(SocketAddr::new(ip, number))?, kind)));
     let listeners = listeners.collect::<io::Result<Vec<_>>>()?;
     let tls = options.security.tls.as_ref().map(Tls::server).transpose()?;
     let (report, events) = mpsc::channel();
@@ -160,9 +163,9 @@ fn max_clients() -> usize {
     (max_files() / of * share).min(MAX_CLIENTS as u64) as usize
 }
 
-fn blocking_listener(address: SocketAddr) -> io::Result<TcpListener> {
+fn listener_at(address: SocketAddr) -> io::Result<TcpListener> {
     let listener = TcpListener::from(tidemark_runtime::listen(address)?);
-    listener.set_nonblocking(false)?;
+    listener.set_nonblocking(true)?;
     Ok(listener)
 }
 
@@ -214,26 +217,31 @@ fn spawn_acceptor(
     doors: &Arc<[Door]>,
     max_clients: usize,
 ) -> io::Result<()> {
-    let (listener, doors) = (listener.try_clone()?, doors.clone());
-    let accepting = move || accept(&listener, kind, &doors, max_clients);
+    let (listener, doors, began) = (listener.try_clone()?, doors.clone(), Clock::new().now());
+    let accepting = move || accept((&listener, began), kind, &doors, max_clients);
     thread::Builder::new().name("accept".into()).spawn(accepting).map(drop)
 }
 
 fn accept(
-    listener: &TcpListener,
+    (listener, mut called_after): (&TcpListener, Now),
     (port, is_cluster): (Port, bool),
     doors: &[Door],
     max_clients: usize,
 ) {
-    let mut is_failing = false;
+    let (clock, mut is_failing) = (Clock::new(), false);
     loop {
+        let before = clock.now_afresh();
         match listener.accept() {
             Ok((socket, peer)) => {
                 is_failing = false;
-                let arrival = Arrival { socket, peer, port, is_cluster };
+                let arrival = Arrival { socket, peer, port, is_cluster, called_after };
                 if let Err(error) = admit(arrival, doors, max_clients) {
                     tracing::debug!(%peer, %error, "lost a client as it connected");
                 }
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                called_after = before;
+                _ = poll(&mut [PollFd::new(listener, PollFlags::IN)], Some(&LOOK_EVERY));
             }
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
             // The listener has been shut.

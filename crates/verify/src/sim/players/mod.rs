@@ -4,6 +4,7 @@
 //! cluster. The clients in [`plain`] have no sessions.
 
 pub mod auditor;
+pub mod impatient;
 pub mod library;
 pub mod native;
 pub mod operator;

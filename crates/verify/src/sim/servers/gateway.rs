@@ -167,7 +167,14 @@ impl GatewayProcess {
                 (Arrival::Accepted(_), _) => {
                     let id = self.admit(socket);
                     let (port, is_cluster) = self.kinds[&env.network.local_address(socket).port()];
-                    self.gateway.handle_accept(now, &mut self.core, id, address(0, 0), port);
+                    self.gateway.handle_accept(
+                        now,
+                        &mut self.core,
+                        id,
+                        address(0, 0),
+                        port,
+                        Duration::ZERO,
+                    );
                     if is_cluster {
                         self.gateway.speak_cluster(id, env.network.local_address(socket));
                     }
@@ -175,11 +182,11 @@ impl GatewayProcess {
                 }
                 (Arrival::Data(bytes), Some(id)) => {
                     let has = |word: &[u8]| {
-                        env.shape.extras.has_queues
+                        (env.shape.extras.has_queues || env.late_starts.is_on)
                             && bytes.windows(word.len()).any(|it| it == word)
                     };
                     self.may_close.extend(has(b"SUBSCRIBE").then_some(socket));
-                    if has(b"SUBSCRIBE") || has(b"BLMOVE") {
+                    if has(b"SUBSCRIBE") || has(b"BLMOVE") || has(b"BLPOP\r\n$7\r\nnothing") {
                         self.owed.remove(&socket);
                     }
                     if let Some(owed) = self.owed.get_mut(&socket) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_dpr::probe::{reached, with_dependencies};
+use tidemark_dpr::probe::{reached, with_dependencies, with_starts};
 use tidemark_dpr::{Frontier, Incarnation, ShardId, Time};
 use tidemark_log::Volume;
 use tidemark_membership::Heartbeats;
@@ -309,7 +309,10 @@ impl WorkerProcess {
 impl Program for WorkerProcess {
     fn run(&mut self, env: &mut Env, me: Me, inbox: Inbox) -> Option<Time> {
         let began_in = self.worker.frontier().map(|it| it.worldline);
-        let (next, dependencies) = with_dependencies(|| self.take_turn(env, me, inbox));
+        let ((next, dependencies), starts) = with_starts(env.late_starts.is_on, || {
+            with_dependencies(|| self.take_turn(env, me, inbox))
+        });
+        starts.iter().for_each(|commands| crate::sim::late_starts::check(env, commands));
         // What a worker ran in the turn of its death may have reached nobody, not even its tail.
         if let Some(frontier) = self.worker.frontier().filter(|_| !self.countdown.is_over()) {
             if began_in == Some(frontier.worldline) {

@@ -12,6 +12,7 @@ use super::{allow_rollbacks, cluster_with, play, status, worker_on};
 use crate::history::Outcome;
 use crate::sim::env::PLAYER_HOSTS;
 use crate::sim::network::Host;
+use crate::sim::players::impatient::ImpatientClients;
 use crate::sim::players::native::GameServer;
 use crate::sim::run::finish;
 use crate::sim::world::{Role, World};
@@ -133,11 +134,15 @@ fn a_client_goes_directly_if_its_entry_cannot_reach_the_owner() {
 }
 
 #[test]
-fn an_entry_that_wakes_without_its_lease_drops_what_it_holds_and_later_serves_again() {
+fn an_entry_that_wakes_without_its_lease_has_no_late_write_run_and_later_serves_again() {
     for seed in 0..3 {
-        let (ended, reached) = probe::observe(None, || {
+        let (ended, _) = probe::observe(None, || {
             let mut story = Story::new(seed);
             allow_rollbacks(&mut story.world);
+            story.world.env.late_starts.is_on = true;
+            let client = (PLAYER_HOSTS[0], Role::Client, Trust::Client);
+            story.world.spawn(client, |env, _, _| ImpatientClients::new(env));
+            play(&mut story.world, 500);
             let (entry, now) = (worker_on(&story.world, story.entry()), story.world.env.now);
             story.world.pause(entry, now + Duration::from_millis(1500));
             play(&mut story.world, 12_000);
@@ -145,6 +150,5 @@ fn an_entry_that_wakes_without_its_lease_drops_what_it_holds_and_later_serves_ag
             story.end(5000)
         });
         ended.unwrap();
-        assert!(reached.contains_key("channels: a forwarder's lease ends"));
     }
 }

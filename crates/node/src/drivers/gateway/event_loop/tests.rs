@@ -19,7 +19,10 @@ fn behind(callers: usize) -> (Driver, Vec<TcpStream>) {
         let caller = TcpStream::connect(address).unwrap();
         let (socket, peer) = listener.accept().unwrap();
         socket.set_nonblocking(true).unwrap();
-        arrivals.send(Arrival { socket, peer, port: Port::Session, is_cluster: false }).unwrap();
+        let called_after = tidemark_runtime::Clock::new().now();
+        arrivals
+            .send(Arrival { socket, peer, port: Port::Session, is_cluster: false, called_after })
+            .unwrap();
         caller
     };
     let (callers, count) = ((0..callers).map(call).collect(), Arc::new(callers.into()));
