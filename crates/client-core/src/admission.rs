@@ -146,7 +146,7 @@ impl<T> Core<T> {
             is_plain: mode == Mode::Plain,
             on_deferral,
             client: origin.client,
-            is_cancelled: origin.is_cancelled,
+            is_cancelled: false,
             begin_by,
             lateness: Lateness::None,
             reply_limit,

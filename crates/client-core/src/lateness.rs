@@ -23,8 +23,6 @@ pub struct Origin {
     pub client: Option<u32>,
     /// For an order: how long ago it may have been sent.
     pub age: Duration,
-    /// For a chain: it only asks for its outcome, and has its home record that it never began if it has none.
-    pub is_cancelled: bool,
 }
 
 /// What the caller knows of one of its clients.

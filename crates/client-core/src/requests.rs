@@ -396,11 +396,7 @@ impl<T> Core<T> {
             unanswered_in: run.unanswered_in.filter(|_| run.kind != Kind::Native),
             seen,
             chain: run.chain,
-            origin: Origin {
-                client: run.client,
-                is_cancelled: run.is_cancelled,
-                ..Origin::default()
-            },
+            origin: Origin { client: run.client, ..Origin::default() },
             begin_by: run.begin_by,
             reply_bytes: reply_bytes.max(run.reply_limit.bytes() + 1),
         };

@@ -78,8 +78,9 @@ pub struct Run {
     /// It may still get its reply, but is never sent again.
     pub is_withdrawn: bool,
     pub on_deferral: OnDeferral,
-    /// These two are as in its [`Origin`](super::Origin).
+    /// As in its [`Origin`](super::Origin).
     pub client: Option<u32>,
+    /// It is a chain in doubt that may no longer begin, and its home is to record that.
     pub is_cancelled: bool,
     /// No attempt may start after this, whoever is still there.
     pub begin_by: Moment,

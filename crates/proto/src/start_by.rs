@@ -94,7 +94,7 @@ impl SteadyClock {
 pub struct StartBy(u64);
 
 impl StartBy {
-    /// For a chain: unless it has begun, the shard is to record that no attempt at it ever will.
+    /// For a chain with no token: unless it has begun, the shard is to record that no attempt at it ever will.
     pub const CANCELLED: StartBy = StartBy(0);
     /// It is answered only if it has run before.
     pub const PASSED: StartBy = StartBy(1);

@@ -59,7 +59,6 @@ const OWN: &[(&str, i32, &str)] = &[
 const SESSION_SUBCOMMANDS: &[(&str, i32)] = &[
     ("session|do", -4),
     ("session|retry", -4),
-    ("session|abort", -4),
     ("session|new", 2),
     ("session|begin", 2),
     ("session|reset", 2),
@@ -118,7 +117,7 @@ impl Entry {
             // ask for those, which it could not do just as its worker died.
             "multi" => (0, 1, 1),
             // Nearly every command's first argument is a key. Any other is forwarded.
-            "session|do" | "session|retry" | "session|abort" => (4, 4, 1),
+            "session|do" | "session|retry" => (4, 4, 1),
             _ => self.spec.map_or((0, 0, 0), Spec::key_positions),
         };
         reply.array(10).bulk(self.name).int(self.arity).item(Item::Set(flags.len()));

@@ -137,9 +137,9 @@ impl<'a> Words<'a> {
         Keyword::of(self.args.get(index).copied().unwrap_or_default())
     }
 
-    /// Whether it is `SESSION DO`, `RETRY` or `ABORT`.
+    /// Whether it is `SESSION DO` or `SESSION RETRY`.
     pub fn has_token(self) -> bool {
-        self.verb == Verb::Session && matches!(self.keyword(1).bytes(), b"DO" | b"RETRY" | b"ABORT")
+        self.verb == Verb::Session && matches!(self.keyword(1).bytes(), b"DO" | b"RETRY")
     }
 
     /// Its own, unless it runs another command with a token.

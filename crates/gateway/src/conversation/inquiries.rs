@@ -109,7 +109,6 @@ impl Conversation {
             (b"RETRY", [token, _, ..]) => {
                 return self.start_token_call(turn, true, token, &args[1..]);
             }
-            (b"ABORT", [token, _, ..]) => return self.abort_chain(turn, token, &args[1..]),
             (b"NEW", []) => return self.new_token(turn),
             (b"WAIT", [limit]) if self.port != Port::Session => {
                 return self.wait_without_token(limit);
@@ -143,7 +142,6 @@ impl Conversation {
             }
             (b"DO", _) => return Err(Refusal::arity("session|do").into()),
             (b"RETRY", _) => return Err(Refusal::arity("session|retry").into()),
-            (b"ABORT", _) => return Err(Refusal::arity("session|abort").into()),
             (b"NEW", _) => return Err(Refusal::arity("session|new").into()),
             (b"BEGIN", _) => return Err(Refusal::arity("session|begin").into()),
             (b"RESET", _) => return Err(Refusal::arity("session|reset").into()),

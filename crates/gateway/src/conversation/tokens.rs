@@ -1,9 +1,9 @@
-//! `SESSION NEW`, `DO`, `RETRY` and `ABORT`. A token's session is unpacked, lent to the client for one request, and
+//! `SESSION NEW`, `DO` and `RETRY`. A token's session is unpacked, lent to the client for one request, and
 //! packed again.
 
 use std::time::Duration;
 
-use tidemark_client_core::{Answer, Failure, Mode, Origin, TokenAge};
+use tidemark_client_core::{Answer, Failure, Mode, TokenAge};
 use tidemark_command::Database;
 use tidemark_dpr::{Session, SessionId, ShardId, Standing, Time};
 use tidemark_proto::{BadToken, Basis, EraId, Release, Token};
@@ -13,8 +13,8 @@ use super::cluster::admission::Applicant;
 use super::dispatch::Step;
 use super::pending::{Dispatch, Pending};
 use crate::command::{
-    Refusal, Start, Transaction, Verb, Wait, Words, encode, is_chain_word, is_whole_word,
-    read_whole, runs_scripts, slot_for_clients,
+    Refusal, Start, Transaction, Verb, Wait, Words, encode, is_whole_word, read_whole,
+    runs_scripts, slot_for_clients,
 };
 use crate::resp::Writer;
 use crate::thread::Turn;
@@ -95,31 +95,10 @@ impl Conversation {
         Ok(Step::Taken)
     }
 
-    #[inline]
     pub fn start_token_call(
         &mut self,
         turn: &mut Turn,
         is_retry: bool,
-        text: &[u8],
-        args: &[&[u8]],
-    ) -> Start<Step> {
-        self.start_attempt(turn, (is_retry, false), text, args)
-    }
-
-    /// A retry that begins nothing, for an order that is too old to be sent again.
-    pub fn abort_chain(&mut self, turn: &mut Turn, text: &[u8], args: &[&[u8]]) -> Start<Step> {
-        if !is_chain_word(args[0]) {
-            return Err(
-                Refusal::other("SESSION ABORT takes only a CHAIN; use SESSION RETRY").into()
-            );
-        }
-        self.start_attempt(turn, (true, true), text, args)
-    }
-
-    fn start_attempt(
-        &mut self,
-        turn: &mut Turn,
-        (is_retry, is_cancelled): (bool, bool),
         text: &[u8],
         args: &[&[u8]],
     ) -> Start<Step> {
@@ -150,7 +129,7 @@ impl Conversation {
             return Ok(step);
         }
         let origin = match transaction {
-            Some(_) => Origin { is_cancelled, ..turn.origin_of_chain(false) },
+            Some(_) => turn.origin_of_chain(false),
             None => turn.origin(false),
         };
         let (shard, slot, is_write) = match transaction {

@@ -59,12 +59,10 @@ impl Checker {
     /// Refuses a command if the user may not run it, or anything that it carries.
     pub fn check_whole(&mut self, args: &[&[u8]]) -> Result<(), Refusal> {
         let budget = Budget::new();
-        let carries = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY" | b"ABORT");
+        let carries = |word| matches!(Keyword::of(word).bytes(), b"DO" | b"RETRY");
         let command = match args {
             [name, word, rest @ ..] if Verb::named(name) == Verb::Session => {
-                // A library sends it in place of a retry.
-                let is_abort = Keyword::of(word).bytes() == b"ABORT";
-                self.check_implied("session", if is_abort { b"retry" } else { word })?;
+                self.check_implied("session", word)?;
                 rest.get(1..).filter(|_| carries(word)).unwrap_or_default()
             }
             [name, ..] if is_chain_word(name) => args,

@@ -20,8 +20,6 @@ use crate::run::{Pending, Run};
 const RUN_TOO_LARGE: &str =
     "ERR too much for one request, so none of it ran; send fewer commands at once";
 const OUT_OF_MEMORY: &str = "OOM command not allowed when used memory > 'maxmemory'.";
-const CANCELLED: &str = "LATE this order could not begin within half of its seconds, so this attempt \
-    did not run; another with its name may have, and its key may have expired since";
 /// About what a receipt of a refusal takes. It is spent as work, so that a turn of them is weighed.
 const REFUSAL_RECEIPT_BYTES: usize = 256;
 /// However little data a shard has, its receipts may take this much while memory is short.
@@ -237,18 +235,10 @@ impl Shard {
         (request, claim): (&Request, &Claim),
         out: &mut Vec<u8>,
     ) -> Outcome {
-        if request.start_by != StartBy::CANCELLED {
-            return self.refuse_late(now, moment, *claim);
-        }
-        if claim.number == ONE_CHAIN_CLAIM {
+        if request.start_by == StartBy::CANCELLED && claim.number == ONE_CHAIN_CLAIM {
             return self.refuse_run(now, Some(*claim), RunRefusal::Cancelled, out);
         }
-        let start = out.len();
-        Reply::Error(CANCELLED.into()).encode(out);
-        self.record_operation(request.after, now);
-        self.counts.operations += 1;
-        self.keep_receipt(claim, &out[start..]);
-        self.ran()
+        self.refuse_late(now, moment, *claim)
     }
 
     /// A request that is refused still lets its session's last receipt go.

@@ -63,14 +63,12 @@ fn a_read_is_never_late() {
 
 #[test]
 fn a_cancelled_order_never_begins_though_an_earlier_attempt_is_still_in_time() {
-    for number in [ONE_CHAIN_CLAIM, 1] {
-        let mut rig = Rig::serving(usize::MAX);
-        let [first, last] =
-            [Attempt::First, Attempt::Retry].map(|it| rig.attempt(it, number, ORDER));
-        let answer = send(&mut rig, at(0, 0), &last, StartBy::CANCELLED);
-        assert_eq!(answer.0 == Outcome::Cancelled, number == ONE_CHAIN_CLAIM);
-        assert_eq!(answer.1.windows(5).any(|it| it == b"LATE "), number != ONE_CHAIN_CLAIM);
-        assert_eq!(send(&mut rig, at(0, 0), &first, StartBy::JUDGED), answer);
+    let mut rig = Rig::serving(usize::MAX);
+    for (attempt, start_by) in
+        [(Attempt::Again, StartBy::CANCELLED), (Attempt::First, StartBy::JUDGED)]
+    {
+        let frame = rig.attempt(attempt, ONE_CHAIN_CLAIM, ORDER);
+        assert_eq!(send(&mut rig, at(0, 0), &frame, start_by).0, Outcome::Cancelled);
     }
 }
 
