@@ -206,7 +206,7 @@ impl Shape {
     /// In a storm, a third of the workers take most writes for large, and have a tiny window.
     /// A third end a stream to their mirror at a piece of a few writes, or of one.
     pub fn tighten(&self, mut tuning: Tuning, dice: &mut Dice) -> Tuning {
-        (tuning.mirrors, tuning.min_order_lifetime) = (self.has_mirrors, Duration::ZERO);
+        tuning.mirrors = self.has_mirrors;
         if self.has_two_hops {
             let (period, workers) = (dice.millis(20..200), dice.pick(&[2, 2, 4]));
             tuning.hops = HopLimits { period, ends: 1, workers, packets_per_s: 0, busy_percent: 0 };

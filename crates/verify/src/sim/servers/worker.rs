@@ -89,6 +89,7 @@ impl WorkerProcess {
                 env.shape.tighten(draw_tuning(&mut env.dice), &mut env.dice),
             ),
         };
+        config.tuning.min_order_lifetime = Duration::ZERO;
         if env.shape.extras.has_chains {
             tune_for_chains(&mut config.tuning, env.shape.op_timeout, &mut env.dice);
         }

@@ -306,7 +306,7 @@ fn a_load_that_outlasts_every_timeout_stays_on_its_node_and_so_do_its_copies() {
         play(world, GROW_MS);
         settle(world)?;
         let before = status(world).shards[0].placement.clone();
-        slow_down_reads(world, 400);
+        slow_down_reads(world, 450);
         allow_rollbacks(world);
         black_out(world);
         let took = play_until_healthy(world, 3000);
