@@ -179,7 +179,8 @@ impl<T> Core<T> {
         self.advance(now, key);
     }
 
-    fn give_up(&mut self, now: Time, key: Key) {
+    #[cold]
+    pub(super) fn give_up(&mut self, now: Time, key: Key) {
         let is_doubtful = self.table[key].run().is_doubtful();
         self.fail_unanswered(
             now,

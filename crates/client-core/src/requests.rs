@@ -73,7 +73,7 @@ impl<T> Core<T> {
             return self.complete(key, Err(Failure::Invalid(why)));
         };
         if run.is_withdrawn {
-            return self.fail_withdrawn(now, key);
+            return self.give_up(now, key);
         }
         let margin = self.sightings.margin_left(now, run.client);
         if let Some(client) = run.client.filter(|_| margin.is_zero()) {

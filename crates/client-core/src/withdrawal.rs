@@ -2,10 +2,8 @@
 //!
 //! One that is in flight still gets its reply. Any other fails when it would next be sent.
 
-use tidemark_dpr::Time;
-
-use super::table::{Goal, Key, Kind, Place};
-use super::{Core, Failure};
+use super::Core;
+use super::table::{Goal, Place};
 
 impl<T> Core<T> {
     /// `is_unwanted` gets each request's tag and commands, and whether it may have run.
@@ -19,17 +17,5 @@ impl<T> Core<T> {
                 pending.run().is_withdrawn = true;
             }
         }
-    }
-
-    #[cold]
-    pub(super) fn fail_withdrawn(&mut self, now: Time, key: Key) {
-        let run = self.table[key].run();
-        if !run.is_doubtful() {
-            return self.complete(key, Err(Failure::NotRun));
-        }
-        if let (Kind::Native, Some(ticket), shard) = (run.kind, run.ticket, run.shard) {
-            self.note_kept(now, shard, ticket.slot);
-        }
-        self.complete(key, Err(Failure::InDoubt));
     }
 }

@@ -269,7 +269,7 @@ pub(super) enum RunRefusal {
 impl RunRefusal {
     #[inline]
     pub fn in_place_of(replies: &[u8]) -> Option<RunRefusal> {
-        use RunRefusal::{Blocked, OutOfMemory, TooLarge, TooLong, Cancelled};
+        use RunRefusal::{Blocked, Cancelled, OutOfMemory, TooLarge, TooLong};
         [Cancelled, Blocked, TooLong, OutOfMemory, TooLarge]
             .into_iter()
             .find(|&it| replies == [it as u8])
