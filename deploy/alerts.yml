@@ -38,6 +38,12 @@ groups:
         annotations:
           summary: The archive is over a minute behind. `tidemark status` says why.
 
+      - alert: TidemarkStandbyStalled
+        expr: max(tidemark_standby_stall_seconds) > 60
+        labels: {severity: page}
+        annotations:
+          summary: The standby has got no cut for a minute. See that `tidemark restore --follow` runs.
+
       - alert: TidemarkMemoryFull
         expr: max by (node, worker) (tidemark_worker_memory_full) == 1
         for: 10s

@@ -17,8 +17,14 @@ pub enum ArchiveError {
     Rejected { place: String, why: String },
     #[error("{0} holds no archived cut")]
     NoCut(Url),
-    #[error("the archive has no cut {0}")]
+    #[error(
+        "the archive has no cut {0}; if it once had, its store has lost that, and some changes with it"
+    )]
     NoSuchCut(u64),
+    #[error(
+        "the archive does not reach that time, and ends at {end}; try again later, or give no later time"
+    )]
+    TooNew { end: CutLabel },
     #[error("the archive does not go back so far; the oldest that it has is {oldest}")]
     TooOld { oldest: CutLabel },
     #[error(

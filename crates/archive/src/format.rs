@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! index/000000012/000000012345    entry  = "TMARKIDX" | format u32 | postcard | xxh3 of all that, u64
+//! setbacks/000000012345           empty: that entry's time may be earlier than the last one's
 //! data/1799568660/7-9f3c…         object = "TMARKOBJ" | format u32 | records
 //!                                 record = length u64 | xxh3 of the payload, u64 | payload
 //! ```
@@ -34,7 +35,7 @@ pub struct Entry {
     /// From 1, with none left out.
     pub number: u64,
     pub cluster: ClusterId,
-    /// No earlier than that of the entry before.
+    /// No earlier than that of the entry before, unless the index notes a setback at this number.
     pub time: WallTime,
     pub body: Body,
 }
@@ -142,7 +143,9 @@ impl ObjectId {
         let (period, rest) = name.strip_prefix(Self::FOLDER)?.strip_prefix('/')?.split_once('/')?;
         let (node, random) = rest.split_once('-')?;
         let random = u64::from_str_radix(random, 16).ok()?;
-        Some(ObjectId { period: period.parse().ok()?, node: NodeId(node.parse().ok()?), random })
+        let id =
+            ObjectId { period: period.parse().ok()?, node: NodeId(node.parse().ok()?), random };
+        (id.to_string() == name).then_some(id)
     }
 }
 

@@ -10,6 +10,11 @@ use crate::error::Result;
 use crate::{ArchiveError, Bucket, Entry, Flaw};
 
 const FOLDER: &str = "index";
+/// Has an empty object for each entry at which a leader's clock was found to have been put back.
+const SETBACKS: &str = "setbacks";
+/// Holds the id of the cluster whose archive this is. Nodes upload only where they find it, so a
+/// directory that is not shared, or not mounted, is noticed.
+pub(crate) const CLAIM: &str = "cluster";
 const ENTRIES_PER_FOLDER: u64 = 1000;
 
 #[derive(Clone)]
@@ -19,6 +24,10 @@ pub struct Index {
 
 fn name(number: u64) -> String {
     format!("{FOLDER}/{:09}/{number:012}", number / ENTRIES_PER_FOLDER)
+}
+
+fn setback_name(number: u64) -> String {
+    format!("{SETBACKS}/{number:012}")
 }
 
 fn number_in(name: &str) -> Option<u64> {
@@ -36,8 +45,26 @@ impl Index {
 
     /// Says whether the index has this very entry now. If not, another has its number.
     pub fn append(&self, entry: &Entry) -> Result<bool> {
-        let (name, bytes) = (name(entry.number), entry.encode());
-        Ok(self.bucket.put_new(&name, bytes.clone())? || self.bucket.get(&name)? == Some(bytes))
+        self.require_appends(entry.number.saturating_sub(1))?;
+        self.bucket.put_new(&name(entry.number), entry.encode())
+    }
+
+    /// Fails unless this process could append after `last`, and only one writer would get that number.
+    pub fn require_appends(&self, last: u64) -> Result<()> {
+        self.bucket.require_conditional_writes(&[&name(last), CLAIM])
+    }
+
+    /// Call it before appending an entry whose time is earlier than that of the one before.
+    pub(crate) fn note_setback(&self, number: u64) -> Result<()> {
+        self.bucket.put(&setback_name(number), Bytes::new())
+    }
+
+    /// The numbers at which times may go back, in order.
+    pub(crate) fn setbacks(&self) -> Result<Vec<u64>> {
+        let names = self.bucket.list(SETBACKS)?.into_iter().map(|it| it.name);
+        Ok(names
+            .filter_map(|it| number_in(&it).filter(|&number| setback_name(number) == it))
+            .collect())
     }
 
     pub fn get(&self, number: u64) -> Result<Option<Entry>> {
@@ -79,7 +106,9 @@ impl Index {
     }
 
     pub fn delete(&self, numbers: Range<u64>) -> Result<()> {
-        self.bucket.delete(numbers.map(name))
+        let setbacks = self.setbacks()?.into_iter().filter(|it| numbers.contains(it));
+        self.bucket.delete(numbers.clone().map(name))?;
+        self.bucket.delete(setbacks.map(setback_name))
     }
 
     pub(crate) fn missing(&self, number: u64) -> ArchiveError {

@@ -21,6 +21,6 @@ pub use format::{
     ArchivedCut, Base, Body, Entry, Extent, Flaw, Object, ObjectId, Resume, Run, Snapshot,
 };
 pub use index::Index;
-pub use reader::{Arrival, Blocks, Follower, Moment, changes};
+pub use reader::{Arrival, Blocks, Follower, Moment, NEXT_CUT_WITHIN, changes};
 pub use times::{CutLabel, Timestamp};
 pub use url::Url;

@@ -335,6 +335,8 @@ fn changes_begin_and_end_where_asked_and_never_pass_a_gap() {
     assert_eq!(cuts(Start::After(7), None), "");
     assert_eq!(cuts(Start::After(4), None), "the archive has no cut 4");
     assert_eq!(cuts(Start::After(8), None), "the archive has no cut 8");
+    assert_eq!(cuts(Start::After(5), Some(7000)), "6 7");
+    assert_eq!(cuts(Start::After(5), Some(7001)), "the archive does not reach that time");
     index.delete(1..5).unwrap();
     assert_eq!(cuts(Start::Oldest, None), "6 7");
     assert_eq!(cuts(Start::After(2), None), "the archive does not go back so far");

@@ -13,6 +13,8 @@ use crate::target::Target;
 pub enum What {
     /// Lead from the witnesses' record, though they have all restarted and etcd does not answer
     NoEtcd(Options),
+    /// Open after a start, though the archive cannot be read, and a standby may have been promoted from it
+    NoArchive(Options),
     /// With one copy, let one machine confirm writes alone until another node is back
     OneWitness(Options),
     /// With one copy, serve from a node's old or empty disk, and give up what only its last disk had
@@ -49,6 +51,13 @@ That loses nothing if those disks are the newest, as after a power cut. But if t
   - the cluster stops once etcd is back and shows that, until you choose a history.
 ";
 
+const NO_ARCHIVE: &str = "\
+The cluster will open without having read its archive, and go on adding to that once it is back.
+
+That loses nothing unless a standby was promoted while this cluster was down. If one was, both serve
+until this one can read the archive. It then closes for good, with every write that it has confirmed meanwhile.
+";
+
 const ONE_WITNESS: &str = "\
 One machine will confirm writes alone, until another node is back or the coordinator restarts.
 
@@ -79,6 +88,7 @@ The other shards keep all that they have. So the cluster breaks these promises:
 pub fn run(what: What) -> anyhow::Result<()> {
     match what {
         What::NoEtcd(options) => accept(Risk::NoEtcd, &options),
+        What::NoArchive(options) => accept(Risk::NoArchive, &options),
         What::OneWitness(options) => accept(Risk::OneWitness, &options),
         What::Disk { node, options } => accept(Risk::OldDisk(NodeId(node)), &options),
         What::LostCommits(options) => accept(Risk::LostCommits, &options),
@@ -112,6 +122,7 @@ fn accept(risk: Risk, options: &Options) -> anyhow::Result<()> {
     let mut shown = None;
     let warning = match risk {
         Risk::NoEtcd => NO_ETCD,
+        Risk::NoArchive => NO_ARCHIVE,
         Risk::OneWitness => ONE_WITNESS,
         Risk::OldDisk(node) => &what_a_disk_loses(&admin, node)?,
         Risk::LostShard(_) => SHARDS_GO_BACK,

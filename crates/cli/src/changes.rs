@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStringExt;
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_archive::changes::{self, Query, Start};
-use tidemark_archive::{ArchiveError, Bucket, Index, Timestamp, Url};
+use tidemark_archive::{ArchiveError, Bucket, Index, NEXT_CUT_WITHIN, Timestamp, Url};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,7 +19,7 @@ pub struct Args {
     /// Begin with the cut after the one of this number
     #[arg(long, value_name = "CUT", conflicts_with = "from")]
     after: Option<u64>,
-    /// End with the last cut at or before this time
+    /// End with the last cut at or before this time. It fails if the archive does not reach that
     #[arg(long, value_name = "TIME")]
     to: Option<Timestamp>,
     /// Only keys that match this, as for KEYS. Flushes and cuts are always printed
@@ -38,6 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         to,
         pattern: args.pattern.map(OsString::into_vec),
         follows: args.follow,
+        patience: NEXT_CUT_WITHIN,
     };
     let (index, out) = (Index::new(Bucket::open(&args.url)?), io::stdout().lock());
     let bar = if out.is_terminal() { ProgressBar::hidden() } else { ProgressBar::new(0) };

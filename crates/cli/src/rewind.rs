@@ -73,6 +73,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          - every drain and every move of a shard after that;\n  \
          - every session. Tokens will get BADTOKEN, and programs that use the native client must be restarted.\n"
     );
+    if plan.stays_closed() {
+        println!(
+            "The cluster will stay closed to clients, since a switchover or a promoted standby has closed it. \
+             `tidemark backup` can still read it.\n"
+        );
+    }
     if !plan.unchecked.is_empty() {
         println!(
             "Shards {} are on other machines, or on a disk that does not show whose it is, so their \

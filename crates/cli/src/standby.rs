@@ -3,6 +3,7 @@
 use indicatif::ProgressBar;
 use tidemark_archive::{CutLabel, Url};
 use tidemark_node::backup::{self, Progress, Standby};
+use tidemark_runtime::Clock;
 
 use crate::backup::with_bar;
 use crate::target::Target;
@@ -11,6 +12,17 @@ use crate::target::Target;
 pub struct PromoteArgs {
     /// The archive [default: the one that the standby follows]
     url: Option<Url>,
+    // It is off because it loses confirmed writes. Use it when the old cluster runs but cannot be used or
+    // stopped (journal/1040-one-cluster-serves.md). It also saves the four seconds for which the index is watched.
+    /// Go ahead even if the old cluster still adds cuts. That closes it for good, and loses its last writes
+    #[arg(long)]
+    yes: bool,
+    /// Open the standby with the last cut that it has. Nothing then closes the old cluster, so keep that stopped
+    #[arg(long, conflicts_with = "url")]
+    archive_is_lost: bool,
+    /// With --archive-is-lost, open it even if it has only part of a cut
+    #[arg(long, requires = "archive_is_lost")]
+    torn: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -46,8 +58,34 @@ pub fn follow(url: &Url, target: &Target) -> anyhow::Result<()> {
 
 pub fn promote(args: PromoteArgs) -> anyhow::Result<()> {
     let cluster = args.target.cluster()?;
-    let standby = Standby::find(&cluster, args.url.as_ref())?;
-    report(with_bar("restoring", |show| standby.promote(show))?);
+    let last = if args.archive_is_lost {
+        let last = backup::open_without_archive(&cluster, args.yes, args.torn)?;
+        eprintln!(
+            "Nothing has closed the old cluster, so keep it stopped. If its archive comes back, run \
+             `tidemark promote URL --yes` on this one"
+        );
+        last
+    } else {
+        let standby = Standby::find(&cluster, args.url.as_ref())?;
+        let was_open = standby.has_opened_without_archive;
+        let last = with_bar("restoring", |show| standby.promote(args.yes, show))?;
+        if was_open {
+            println!(
+                "the standby was open already; the archive has now ended, which closes the old cluster"
+            );
+            return Ok(());
+        }
+        Some(last)
+    };
+    let Some(last) = last else {
+        println!("the standby is open, with only part of its last cut");
+        return Ok(());
+    };
+    let age_s = Clock::new().now().wall.0.saturating_sub(last.time.0) / 1000;
+    eprintln!(
+        "its last cut is {age_s} s old; whatever the old cluster confirmed since then is lost"
+    );
+    report(last);
     Ok(())
 }
 

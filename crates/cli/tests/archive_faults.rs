@@ -88,7 +88,7 @@ fn blocks_that_wait_for_the_archive_outlast_compactions_moves_and_a_crash() {
     churn(&cluster, 8);
     eventually("a log to be cut", || unarchived(&cluster, 0) > 0);
     assert!(cluster.wait_until_healthy().is_healthy(), "the archive is no part of health");
-    run(&cluster, "drain 1").unwrap();
+    assert!(run(&cluster, "drain 1").unwrap_err().contains("the archive may need its files"));
     let moved = |it: usize| !cluster.dir().join(format!("node-1/shard-{it}")).exists();
     eventually("the old copies to be deleted", || (0..SHARDS).all(moved));
     let count = churn(&cluster, 1);
@@ -140,6 +140,21 @@ fn a_clean_stop_archives_its_last_commit() {
     cluster.connect().count(SHARDS);
     cluster.stop();
     assert_restores(&cluster, [1; SHARDS]);
+}
+
+#[test]
+fn a_clean_stop_that_cannot_archive_its_last_commit_fails_and_says_so() {
+    let cluster = Cluster::stopped();
+    let mut running =
+        cluster.spawn(&format!("--workers 1 --archive {}", archive(&cluster).display()));
+    running.wait_until_ready();
+    catch_up(&cluster);
+    fs::rename(archive(&cluster), cluster.scratch().join("away")).unwrap();
+    cluster.connect().count(SHARDS);
+    signal(running.pid(), Signal::TERM);
+    assert_eq!(running.wait_for_exit().code(), Some(1));
+    let said = running.output();
+    assert!(said.contains("the archive lacks the last of it"), "{said}");
 }
 
 #[test]
@@ -225,7 +240,7 @@ fn another_cluster_and_an_earlier_state_of_this_one_change_nothing() {
     let before = entries(&archive(&cluster));
 
     for (mut other, words) in
-        [(earlier, "commits that this cluster lacks"), (Cluster::stopped(), "another cluster's")]
+        [(earlier, "another cluster's"), (Cluster::stopped(), "another cluster's")]
     {
         other.start(&format!("--workers 1 --archive {}", archive(&cluster).display()));
         churn(&other, 1);
@@ -284,6 +299,12 @@ fn a_leader_that_starts_on_a_bare_mount_point_begins_no_second_archive() {
         });
     };
     start_without_it(&mut cluster);
+    assert!(
+        cluster.connect().call::<()>("SET early 1").is_err(),
+        "a standby may have been promoted"
+    );
+    run(&cluster, "accept no-archive --yes").unwrap();
+    cluster.wait_until_healthy();
     let count = churn(&cluster, 1);
     fs::rename(&away, &mount_point).unwrap();
     catch_up(&cluster);

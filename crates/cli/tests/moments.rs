@@ -205,6 +205,43 @@ fn a_standby_of_another_shape_opens_with_exactly_what_a_restore_gives() {
     assert!(rival.status().0["problems"].to_string().contains("closed to clients"));
 }
 
+#[test]
+fn a_standby_opens_without_its_archive_or_its_follower_with_what_a_restore_gives() {
+    let (mut source, url) = archiving("--shards 4 --workers 2", None);
+    let (trades, standby) = (Trades::start(&source), beside(&source, "--shards 3"));
+    next_cut(&source);
+    let follower = follow(&standby, &url);
+    let library = "#!lua name=lib\nredis.register_function('f', function() return 1 end)";
+    redis::cmd("FUNCTION").arg("LOAD").arg(library).exec(&mut source.connect().0).unwrap();
+    next_cut(&source);
+    assert!(run(&standby, "promote --archive-is-lost").unwrap_err().contains("still adds cuts"));
+    source.crash();
+    assert!(trades.finish().is_err());
+    let restored = beside(&source, "--shards 2");
+    run(&restored, &format!("restore {url}")).unwrap();
+    eventually("the follower", || follower.output().contains("stays at"));
+    drop(follower);
+    let away = format!("{url}-away");
+    fs::rename(&url, &away).unwrap();
+    assert!(run(&standby, "promote").unwrap_err().contains("--archive-is-lost"));
+    run(&standby, "promote --archive-is-lost").unwrap();
+    assert_eq!(contents(&standby), contents(&restored));
+    assert!(audit(&standby) >= 1);
+
+    // The region comes back, with the archive and a service that runs the follower again.
+    fs::rename(&away, &url).unwrap();
+    write(&standby, "FLUSHALL; FUNCTION FLUSH");
+    assert!(
+        run(&standby, &format!("restore {url} --follow"))
+            .unwrap_err()
+            .contains("follows it no more")
+    );
+    assert!(run(&standby, &format!("promote {url} --yes")).unwrap().contains("open already"));
+    source.start_unready("--shards 4 --workers 2");
+    eventually("it to close", || source.status().0["problems"].to_string().contains("for good"));
+    assert_eq!(standby.connect().call::<u64>("DBSIZE").unwrap(), 0);
+}
+
 /// A gateway would flush them all.
 fn flush_one_shard(cluster: &Cluster, shard: ShardId) {
     let seeds = tidemark_client::seeds_in(&cluster.dir()).unwrap();
@@ -232,7 +269,7 @@ fn one_old_shards_flush_leaves_its_neighbours_keys_in_a_merged_standby() {
     flush_one_shard(&source, ShardId(0));
     assert_eq!((get(&source, &flushed), get(&source, &kept)), (None, Some("1".into())));
     next_cut(&source);
-    run(&standby, "promote").unwrap();
+    run(&standby, "promote --yes").unwrap();
     assert_eq!(standby.connect().call::<Vec<String>>("KEYS *").unwrap(), [kept]);
 }
 
@@ -251,7 +288,7 @@ fn a_standby_goes_past_a_gap_and_is_promoted_although_its_follower_has_died() {
     drop(follower);
     write(&source, "INCRBY gold 10");
     next_cut(&source);
-    run(&standby, "promote").unwrap();
+    run(&standby, "promote --yes").unwrap();
     assert_eq!(standby.connect().call::<Vec<String>>("KEYS *").unwrap(), ["gold"]);
     assert_eq!(get(&standby, "gold").unwrap(), "11");
 }
@@ -270,7 +307,7 @@ fn no_mark_closes_the_old_cluster_while_a_follower_has_yet_to_meet_a_damaged_obj
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(object, bytes).unwrap();
     }
-    let promotion = Running::spawn(standby.command("promote"));
+    let promotion = Running::spawn(standby.command("promote --yes"));
     // So that it sees the follower alive, before that dies.
     next_cut(&source);
     signal(follower.pid(), Signal::CONT);
@@ -307,7 +344,8 @@ fn a_standby_that_gives_up_a_shard_is_loaded_again_before_it_opens() {
     });
     run(&standby, "accept lost-shards --yes").unwrap();
     assert!(follower.refusal().contains("stopped part way"));
-    run(&standby, &format!("promote {url}")).unwrap();
+    assert!(run(&standby, "promote --archive-is-lost --yes").unwrap_err().contains("--torn"));
+    run(&standby, &format!("promote {url} --yes")).unwrap();
     assert_eq!(keys.map(|key| get(&standby, &key).unwrap()), ["1", "1"]);
 
     // What the old cluster has committed since can still be got out.

@@ -148,9 +148,24 @@ fn a_promotion_closes_the_old_cluster_and_a_standby_that_lags_closes_nothing() {
     assert!(run(&pair.old, &pair.switchover()).unwrap_err().contains("--follow"));
     assert!(pair.old.status().is_healthy());
     signal(pair.follower.pid(), Signal::CONT);
-    run(&pair.standby, "promote").unwrap();
+    assert!(run(&pair.standby, "promote").unwrap_err().contains("still adds cuts"));
+    let is_ready = |it: &Cluster| {
+        let answer =
+            http(&format!("127.0.0.10:{}", it.ports.first + 2), "GET /ready HTTP/1.0\r\n\r\n");
+        answer.unwrap().contains(" 200 ")
+    };
+    eventually("only the open one to be ready", || is_ready(&pair.old) && !is_ready(&pair.standby));
+    let mut consumer = pair.old.connect();
+    let consumer = thread::spawn(move || consumer.call::<()>("BLPOP jobs 0"));
+    run(&pair.standby, "promote --yes").unwrap();
     pair.wait_until_old_says("closed to clients for good");
-    assert!(pair.old.connect().call::<()>("SET late 1").is_err());
+    assert!(consumer.join().unwrap().is_err_and(|it| !it.is_timeout()));
+    eventually("the reason", || {
+        let client = redis::Client::open(format!("redis://{}", pair.old.gateway(0))).unwrap();
+        let late = redis::cmd("SET").arg("late").arg(1).exec(&mut client.get_connection().unwrap());
+        late.unwrap_err().to_string().contains("closed for good")
+    });
+    eventually("only the open one to be ready", || !is_ready(&pair.old) && is_ready(&pair.standby));
 }
 
 #[test]
@@ -235,7 +250,7 @@ fn a_standby_of_the_clusters_former_url_is_not_switched_to_and_is_promoted_from_
     client.commit();
     let now = tidemark_archive::Timestamp(tidemark_runtime::Clock::new().now().wall).to_string();
     eventually("the archive", || pair.old.status().0["archive"]["time"].as_str() > Some(&now));
-    run(&pair.standby, &format!("promote {url}")).unwrap();
+    run(&pair.standby, &format!("promote {url} --yes")).unwrap();
     assert_eq!(pair.standby.connect().counters(SHARDS), [2; SHARDS]);
 }
 

@@ -60,7 +60,7 @@ use self::fallback::Fallback;
 pub use self::leader::ALREADY_RUNNING;
 use self::leader::{Admission, Leader, SignsOfLife};
 use self::leaderless::Leaderless;
-pub use self::leadership::Leadership;
+pub use self::leadership::{Leadership, STANDSTILL};
 use self::log_checks::LogChecks;
 pub use self::log_checks::advise_doing_without;
 pub use self::record::copies_on_record;

@@ -14,7 +14,8 @@ use std::net::SocketAddr;
 
 use tidemark_dpr::{NodeId, Position, ShardId, WallTime, WorldLine};
 use tidemark_proto::{
-    Announced, Copies, DisputeNote, Edition, EraId, Eras, Kept, Mark, Phase, Term,
+    Announced, ArchiveId, Change, Copies, DisputeNote, Edition, EraId, Eras, Kept, Mark, Phase,
+    Restore, RestoreId, Term, View,
 };
 
 use super::record::{Record, Source, ahead, may_trail, source, write_unchecked};
@@ -68,6 +69,35 @@ fn eras_of(record: &Record) -> impl Iterator<Item = EraId> {
     record.view.eras.ids().chain(record.disputes.eras()).chain(given_up)
 }
 
+/// What the histories that are given up knew of standbys. No rewind takes a promotion back.
+#[derive(Default)]
+struct Handovers {
+    archives: Vec<ArchiveId>,
+    closed_by: Option<RestoreId>,
+}
+
+fn is_handover(id: RestoreId) -> bool {
+    id == RestoreId::REPLACED || id.is_of_switchover()
+}
+
+impl Handovers {
+    fn note(&mut self, Record { view, .. }: &Record) {
+        self.archives.extend(&view.archives);
+        if self.closed_by != Some(RestoreId::REPLACED) {
+            self.closed_by = view.closed_by().filter(|&it| is_handover(it)).or(self.closed_by);
+        }
+    }
+
+    fn apply(&self, view: &mut View) {
+        self.archives.iter().for_each(|&id| view.apply(&Change::Archive(id)));
+        // An undone switchover would open the cluster on an unfinished restore.
+        let is_open = view.closed_by().is_none_or(RestoreId::awaits_archive);
+        if let Some(id) = self.closed_by.filter(|&it| is_open || it == RestoreId::REPLACED) {
+            view.restore = Some(Restore::closing(id));
+        }
+    }
+}
+
 pub struct Rewind {
     found: Contents,
     record: Record,
@@ -75,6 +105,7 @@ pub struct Rewind {
     /// The eras that it has read of, besides the record's.
     eras: BTreeSet<EraId>,
     without: BTreeSet<ShardId>,
+    handovers: Handovers,
 }
 
 impl Rewind {
@@ -84,7 +115,14 @@ impl Rewind {
             mark: record.marking.mark,
             is_one_of_two_histories: !record.disputes.open.is_empty(),
         });
-        Ok(Rewind { record, found, source, eras: BTreeSet::new(), without: BTreeSet::new() })
+        Ok(Rewind {
+            record,
+            found,
+            source,
+            eras: BTreeSet::new(),
+            without: BTreeSet::new(),
+            handovers: Handovers::default(),
+        })
     }
 
     /// Starts from a node's record, whatever was `found` in the store. Other nodes may have another history.
@@ -92,7 +130,14 @@ impl Rewind {
         let mut record = Record::decode_kept(kept)?;
         record.view.revision = record.view.revision.max(found.revision);
         let source = Source { mark: record.marking.mark, is_one_of_two_histories: true };
-        Ok(Rewind { found, record, source, eras: BTreeSet::new(), without: BTreeSet::new() })
+        Ok(Rewind {
+            found,
+            record,
+            source,
+            eras: BTreeSet::new(),
+            without: BTreeSet::new(),
+            handovers: Handovers::default(),
+        })
     }
 
     /// A change that the witnesses accepted, and that neither the store nor a given record has.
@@ -122,14 +167,25 @@ impl Rewind {
         }
         let former = std::mem::replace(self, new);
         self.eras.extend(eras_of(&former.record).chain(former.eras));
+        self.handovers = former.handovers;
+        self.handovers.note(&former.record);
         Ok(())
     }
 
     /// Gives up the history of a node's record too.
     pub fn note_record(&mut self, kept: &Kept) {
         let record = Record::decode_kept(kept).ok();
-        let own = record.iter().filter(|it| it.view.cluster == self.record.view.cluster);
-        self.eras.extend(own.flat_map(eras_of));
+        if let Some(own) = record.filter(|it| it.view.cluster == self.record.view.cluster) {
+            self.eras.extend(eras_of(&own));
+            self.handovers.note(&own);
+        }
+    }
+
+    /// Whether the cluster will stay closed, since it has handed its service to a standby or may have.
+    pub fn stays_closed(&self) -> bool {
+        let mut view = self.record.view.clone();
+        self.handovers.apply(&mut view);
+        view.closed_by().is_some_and(is_handover)
     }
 
     /// And the commits in a node's note.
@@ -191,7 +247,8 @@ impl Rewind {
         now: WallTime,
         entropy: [u8; 32],
     ) -> Swap {
-        let Rewind { found, mut record, source, mut eras, without } = self;
+        let Rewind { found, mut record, source, mut eras, without, handovers } = self;
+        handovers.apply(&mut record.view);
         eras.extend(eras_of(&record));
         let (mark, view) = (record.marking.mark, &mut record.view);
         let leaps = 1 + seen
@@ -249,7 +306,6 @@ impl Rewind {
 #[cfg(test)]
 mod tests {
     use tidemark_dpr::Version;
-    use tidemark_proto::Change;
 
     use super::*;
     use crate::record::{self, Deltas};

@@ -240,6 +240,7 @@ impl Gateway {
             self.follow_users(now, core);
         }
         self.follow_kills(now.time);
+        self.follow_replacement(now.time, core);
         while let Some(&(_, id)) = self.alarms.first().filter(|&&(at, _)| at <= now.time) {
             self.alarms.pop_first();
             self.slot(id).alarm = None;
@@ -464,6 +465,7 @@ impl Gateway {
             shared,
             home: home.as_ref(),
             is_drained: self.service == Service::Drained,
+            is_replaced: self.service == Service::Replaced,
             gaps: &self.gaps,
             watch_group: &mut self.watch_group,
             topics,

@@ -237,19 +237,19 @@ impl BlockFinder {
 
     fn read_on(&mut self, search: &mut Search, id: SegmentId, is_thorough: bool) -> io::Result<()> {
         let is_too_late = |it: &Segment| !is_thorough && it.first_offset >= Some(search.at.offset);
-        let segment = self.segment(search.shard, id);
+        let segment = self.segment(search.shard, id)?;
         if segment.cursor.size == segment.file.stat.size || is_too_late(segment) {
             return Ok(());
         }
         if segment.first_offset.is_none() {
             let first = self.open(search.shard, id)?.next()?;
-            self.segment(search.shard, id).first_offset = first.map(|it| it.1.position.offset);
-            if is_too_late(self.segment(search.shard, id)) {
+            self.segment(search.shard, id)?.first_offset = first.map(|it| it.1.position.offset);
+            if is_too_late(self.segment(search.shard, id)?) {
                 return Ok(());
             }
         }
         let records = self.open(search.shard, id)?;
-        let Segment { file, cursor, blocks, .. } = self.segment(search.shard, id);
+        let Segment { file, cursor, blocks, .. } = self.segment(search.shard, id)?;
         cursor.read_on(records, file.stat.size, |at, record, records| {
             blocks.insert(record.end(), (at, record));
             if (search.from.offset..search.at.offset).contains(&record.position.offset)
@@ -285,12 +285,14 @@ impl BlockFinder {
         }
     }
 
-    fn segment(&mut self, shard: ShardId, id: SegmentId) -> &mut Segment {
-        self.shards.get_mut(&shard).and_then(|it| it.files.get_mut(&id)).expect("it was listed")
+    fn segment(&mut self, shard: ShardId, id: SegmentId) -> io::Result<&mut Segment> {
+        let segment = self.shards.get_mut(&shard).and_then(|it| it.files.get_mut(&id));
+        // A later listing of the same search drops one that has been deleted.
+        segment.ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
     fn open(&mut self, shard: ShardId, id: SegmentId) -> io::Result<Records> {
-        let listed = self.segment(shard, id).file;
+        let listed = self.segment(shard, id)?.file;
         let (file, size) = (listed.peek(&*self.volume, shard)?, listed.stat.size);
         let salt = Salt::new(Identity { cluster: self.cluster, shard }, id.0);
         Ok(Records::salvaging(file, salt, size).with_meter(self.meter.clone()))

@@ -62,6 +62,11 @@ pub enum NodeError {
     Invalid(String),
     #[error("cannot {action} {path}: {error}")]
     File { action: &'static str, path: PathBuf, error: io::Error },
+    #[error(
+        "all that was answered is committed on the nodes' disks, but the archive lacks the last of it, \
+         and so would a promoted standby. Mend the archive, and start the cluster again until it has caught up"
+    )]
+    Unarchived,
     #[error("cannot resolve `{host}`: {error}")]
     Resolve { host: String, error: String },
     #[error("{address} is already in use; stop what listens there, or choose another port")]

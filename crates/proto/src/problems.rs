@@ -7,6 +7,9 @@ use crate::ClusterStatus;
 const CHECK_THE_MOUNTS: &str =
     "If this cluster has run before, check the mounts of every node's disks";
 
+/// No fault, so it keeps no node from being restarted.
+pub const CLOSED_AS_STANDBY: &str = "closed to clients, as a standby; keep `tidemark restore --follow` running, and open it with `tidemark promote`";
+
 /// What a coordinator says while it waits to be asked to found a cluster.
 pub fn all_blank() -> String {
     format!(

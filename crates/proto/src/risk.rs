@@ -26,6 +26,8 @@ pub enum Risk {
     LostShard(ShardId),
     /// Some nodes have shown commits that the store's history lacks.
     LostCommits,
+    /// The cluster has started, and cannot read whether a standby was promoted from its archive.
+    NoArchive,
 }
 
 impl Risk {
@@ -42,6 +44,9 @@ impl Risk {
             }
             Risk::LostCommits => {
                 "To give them up and keep the store's, run `tidemark accept lost-commits`".to_owned()
+            }
+            Risk::NoArchive => {
+                "If the archive is away, and you know that no standby has been promoted, run `tidemark accept no-archive`".to_owned()
             }
             Risk::OldDisk(node) => format!("run `tidemark accept disk {node}`"),
             Risk::LostShard(_) => {

@@ -44,6 +44,10 @@ pub struct ClusterStatus {
     pub keys: Option<u64>,
     /// `None` if the leader's config has no archive.
     pub archive: Option<ArchiveStatus>,
+    /// To clients, as a standby is.
+    pub is_closed: bool,
+    /// For a standby, how long its follower has shown this leader no work. That is under five seconds while it keeps up.
+    pub standby_stall: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -242,6 +242,44 @@ impl RestoreId {
     /// Closes a cluster for good, since a standby has been promoted from its archive.
     pub const REPLACED: RestoreId = RestoreId(u64::from_le_bytes(*b"replaced"));
 
+    /// Closes a cluster that has started, until it has read that no standby was promoted meanwhile.
+    pub const STARTED: RestoreId = RestoreId(u64::from_le_bytes(*b"starting"));
+    /// The same for one that has only stood still, and opens soon even if its archive is away.
+    pub const RESUMED: RestoreId = RestoreId(u64::from_le_bytes(*b"resuming"));
+    /// The upper half of the id of a restore of every shard.
+    const OF_ALL_SHARDS: u64 = u32::from_le_bytes(*b"full") as u64;
+    /// The upper quarter of the id of a standby's. The next is from its source's id.
+    const OF_STANDBY: u64 = u16::from_le_bytes(*b"sb") as u64;
+    /// Set by the command that opens a standby without its archive.
+    const TAKEN_OVER: u64 = 1 << 31;
+
+    pub fn of_all_shards(random: u32) -> RestoreId {
+        RestoreId(RestoreId::OF_ALL_SHARDS << 32 | u64::from(random))
+    }
+
+    pub fn of_standby(source: ClusterId, random: u32) -> RestoreId {
+        let source = u64::from(source.0 as u16);
+        RestoreId(RestoreId::OF_STANDBY << 48 | source << 32 | u64::from(random >> 2))
+    }
+
+    pub fn is_of_standby(self) -> bool {
+        self.0 >> 48 == RestoreId::OF_STANDBY
+    }
+
+    /// Whether both are standbys' of one source.
+    pub fn follows_same_source(self, other: RestoreId) -> bool {
+        self.is_of_standby() && self.0 >> 32 == other.0 >> 32
+    }
+
+    /// An id that shuts this standby's follower out, and still shows whose keys the cluster has.
+    pub fn taken_over(self) -> RestoreId {
+        RestoreId(self.0 | RestoreId::TAKEN_OVER)
+    }
+
+    pub fn awaits_archive(self) -> bool {
+        self == RestoreId::STARTED || self == RestoreId::RESUMED
+    }
+
     pub fn of_switchover(random: u32) -> RestoreId {
         RestoreId(RestoreId::OF_SWITCHOVER << 32 | u64::from(random))
     }
@@ -252,7 +290,7 @@ impl RestoreId {
 
     /// False if it only keeps clients out.
     pub fn changes_keys(self) -> bool {
-        !self.is_of_switchover() && self != RestoreId::REPLACED
+        !self.is_of_switchover() && self != RestoreId::REPLACED && !self.awaits_archive()
     }
 
     pub fn of_some_shards(random: u32) -> RestoreId {
@@ -275,6 +313,11 @@ pub struct Restore {
 }
 
 impl Restore {
+    /// One that has changed no key.
+    pub fn closing(id: RestoreId) -> Restore {
+        Restore { id, is_filling: false, shards: Vec::new() }
+    }
+
     /// Whether a restore of `chosen`, which is in order, would leave a shard of this one unfinished.
     pub fn reaches_beyond(&self, chosen: &[ShardId]) -> bool {
         self.shards.iter().any(|shard| chosen.binary_search(shard).is_err())
@@ -331,6 +374,8 @@ pub enum Change {
     InOneZone(ShardId, bool),
     /// This is now the last of the archives.
     Archive(ArchiveId),
+    /// It no longer waits for its archive.
+    Reopened,
 }
 
 /// Everything that changed since the feed's previous item.
@@ -374,6 +419,11 @@ pub struct Outline {
 impl View {
     pub fn point(&self) -> Point {
         self.eras.point(&self.frontier)
+    }
+
+    /// What has the cluster closed to clients.
+    pub fn closed_by(&self) -> Option<RestoreId> {
+        self.restore.as_ref().map(|it| it.id)
     }
 
     pub fn archives_to(&self, id: ArchiveId) -> bool {
@@ -473,6 +523,7 @@ impl View {
             Change::Forget(ended) => drop(frontier.recoveries.remove(ended)),
             Change::Restore(restore) => self.restore = Some(restore.clone()),
             Change::Restored(id) => (self.restore, self.restored) = (None, Some(*id)),
+            Change::Reopened => self.restore = None,
             Change::Era(end, next) => self.eras.begin_after(*end, *next),
             Change::Uptime(uptime) => self.uptime = *uptime,
             Change::Streams(streams) => self.streams.extend(streams.iter().copied()),

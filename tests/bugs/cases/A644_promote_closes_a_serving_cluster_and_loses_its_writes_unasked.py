@@ -1,5 +1,4 @@
-# Expected to fail: open bug A644.
-"""`promote`, run as a rehearsal while the old cluster is healthy and adding cuts, loses confirmed writes and closes that cluster for good.
+"""Guards against this: `promote`, run as a rehearsal while the old cluster is healthy and adding cuts, loses confirmed writes and closes that cluster for good.
 
 Promise: committed is for ever, and nothing deletes the only copy of anything unasked. The manual only warns, and the command asks nothing.
 Trigger: the old cluster is still serving. With --control the operator runs `switchover`.

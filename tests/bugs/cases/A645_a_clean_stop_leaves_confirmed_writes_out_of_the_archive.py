@@ -1,5 +1,4 @@
-# Expected to fail: open bug A645.
-"""A cluster that is stopped cleanly leaves its last second out of the archive, so a standby that is then promoted lacks confirmed writes.
+"""Guards against this: a cluster that is stopped cleanly leaves its last second out of the archive, so a standby that is then promoted lacks confirmed writes.
 
 Promise: P52, "A clean stop loses nothing that was answered", with docs/archive.md: "To fail over, stop the old cluster if you can, and
 run `tidemark promote`". Every node exits with 0 and no warning.

@@ -1,5 +1,4 @@
-# Expected to fail: open bug A646.
-"""A cluster that was down while its standby was promoted serves when it starts again, and confirms writes before it has read the mark.
+"""Guards against this: a cluster that was down while its standby was promoted serves when it starts again, and confirms writes before it has read the mark.
 
 Promise: 1 and 7. The contract says that the old cluster "serves until it sees the mark, so stop it first". This one was stopped first,
 and the mark is there before it starts, as when a machine with the service enabled is rebooted. Its store answers every request.
@@ -28,7 +27,7 @@ old, new = archiving(Fleet("old", 1, shards=4, archive=url).start()), beside("st
 follow(new, url)
 if not CONTROL:
     old.stop()
-need(new.run("promote")[0] == 0, "the standby was not promoted")
+need(new.run("promote", "--yes")[0] == 0, "the standby was not promoted")
 if CONTROL:
     need(until(lambda: "for good" in " ".join(old.complaints()), 20), "the old cluster did not close")
     old.stop()

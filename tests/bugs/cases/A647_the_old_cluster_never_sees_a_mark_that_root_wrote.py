@@ -1,12 +1,10 @@
-# Expected to fail: open bug A647.
-"""After root has promoted a standby, the old cluster stays healthy and goes on confirming writes that the standby will never have.
+"""Guards against this: after root has promoted a standby, the old cluster stays healthy and goes on confirming writes that the standby will never have.
 
 Promise: "Promoting ends the archive, and the old cluster closes for good when it sees that", which takes about a second.
 Trigger: the nodes run as a user of their own, and root runs `promote` with the umask 027. With --control its umask is 022.
 """
 
 import os
-import time
 from pathlib import Path
 
 from rig.case import BIN, CONTROL, TMP, finish, need, until
@@ -37,9 +35,8 @@ spawn([BIN, "restore", ARCHIVE, "--follow", "--config", standby.config], f"{TMP}
 need(until(lambda: "following" in Path(f"{TMP}/follow.out").read_text(), 30), "the standby does not follow")
 
 os.umask(0o022 if CONTROL else 0o027)
-code, said = standby.run("promote")
-if code:
-    finish(False, f"the standby was not promoted: {said}")
-time.sleep(10)
+code, said = standby.run("promote", "--yes")
+need(code == 0, f"the standby was not promoted: {said}")
+until(lambda: "for good" in " ".join(old.complaints()), 10)
 reply = call(0, "SET", "gold", 100)
-finish(not is_refused(reply), f"10 s later the old cluster answers {reply[:30]!r}, and is healthy: {old.status()['healthy']}; the standby has {call(1, 'GET', 'gold')}")
+finish(not is_refused(reply), f"afterwards the old cluster answers {reply[:30]!r}, and is healthy: {old.status()['healthy']}; the standby has {call(1, 'GET', 'gold')}")

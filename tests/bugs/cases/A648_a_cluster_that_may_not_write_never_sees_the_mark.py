@@ -1,5 +1,4 @@
-# Expected to fail: open bug A648.
-"""While its next entry cannot be written, the leader never looks for a mark. So the old cluster confirms writes for ever beside the promoted standby.
+"""Guards against this: while its next entry cannot be written, the leader never looks for a mark. So the old cluster confirms writes for ever beside the promoted standby.
 
 Promise: "Promoting ends the archive, and the old cluster closes for good when it sees that". It can read the mark, and asks the store twice a second.
 
@@ -12,7 +11,7 @@ import os
 import time
 
 from rig.archives import archive_of, archiving, beside, follow
-from rig.case import CONTROL, finish, need, say
+from rig.case import CONTROL, finish, need, say, until
 from rig.cluster import Fleet
 from rig.s3 import URL, Proxy, refusal, request, start_minio
 
@@ -25,9 +24,9 @@ standby = beside("standby")
 follow(standby, URL)
 is_read_only = not CONTROL
 time.sleep(2)
-code, said = standby.run("promote", *["--yes"] * ("--yes" in standby.run("promote", "--help")[1]))
+code, said = standby.run("promote", "--yes")
 need(code == 0, f"promote failed: {said}")
-time.sleep(20)
+until(lambda: "for good" in " ".join(old.complaints()), 20)
 say(f"the old cluster: healthy is {old.status()['healthy']}, and its archive {archive_of(old)}")
 replies = [fleet.client().many([("SET", "gold", fleet.dir)])[0] for fleet in (old, standby)]
-finish(replies == ["OK", "OK"], f"20 s after the promotion, durable writes to the old cluster and the standby got {replies}")
+finish(replies == ["OK", "OK"], f"after the promotion, durable writes to the old cluster and the standby got {replies}")

@@ -1,5 +1,4 @@
-# Expected to fail: open bug A649.
-"""On an S3 server that accepts `If-None-Match` and ignores it, the old cluster writes over a promotion's mark, and both serve for good.
+"""Guards against this: on an S3 server that accepts `If-None-Match` and ignores it, the old cluster writes over a promotion's mark, and both serve for good.
 
 Promise: "Promoting ends the archive, and the old cluster closes for good when it sees that", and "only one standby wins".
 The manual asks for conditional writes, but such a server gives no error, and nothing tries them. Refusing the store would keep the promise.
@@ -31,7 +30,7 @@ if not catches_up(old, 15):
     finish(False, f"the store is refused: {need(not CONTROL and old.status()['archive']['problem'], 'the archive did not begin')}")
 follow(new, url)
 # It may take a few tries, since the next cut can also write over the mark before the follower has seen it.
-need(until(lambda: new.run("promote", timeout=15)[0] == 0, 40), "the standby was not promoted")
+need(until(lambda: new.run("promote", "--yes", timeout=15)[0] == 0, 40), "the standby was not promoted")
 time.sleep(10)
 say(old.run("status")[1].splitlines()[0])
 left = [it.client()("DEBIT", "gold", 100) for it in (old, new)]

@@ -1,5 +1,4 @@
-# Expected to fail: open bug A649.
-"""A server that ignores `If-None-Match` is used without a word. The old cluster then writes over the mark, and confirms writes for ever beside the standby.
+"""Guards against this: a server that ignores `If-None-Match` is used without a word. The old cluster then writes over the mark, and confirms writes for ever beside the standby.
 
 Promise: "Promoting ends the archive, and the old cluster closes for good". The manual says that the server "must support conditional writes", but
 nothing checks that, and all else works, so the user first learns of it in a failover. To refuse such a server would be sound.
@@ -30,7 +29,7 @@ if not catches_up(old, 15):
     finish(False, f"the store is refused: {archive_of(old)['problem']}")
 standby = beside("standby")
 follow(standby, URL)
-code, said = standby.run("promote", *["--yes"] * ("--yes" in standby.run("promote", "--help")[1]))
+code, said = standby.run("promote", "--yes")
 need(code == 0, f"promote failed: {said}")
 time.sleep(15)
 say(f"the old cluster: healthy is {old.status()['healthy']}, and its archive {archive_of(old)}")

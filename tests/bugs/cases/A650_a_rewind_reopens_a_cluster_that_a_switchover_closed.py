@@ -1,5 +1,4 @@
-# Expected to fail: open bug A650.
-"""A rewind to before a switchover opens the old cluster beside its promoted standby, and both confirm writes.
+"""Guards against this: a rewind to before a switchover opens the old cluster beside its promoted standby, and both confirm writes.
 
 Promise: "the old cluster closes for good" (archive.md), and "only one standby wins". `rewind` lists what is lost, and names no closing,
 though its own machine's record shows one.

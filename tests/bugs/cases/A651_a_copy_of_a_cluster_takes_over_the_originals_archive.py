@@ -1,5 +1,4 @@
-# Expected to fail: open bug A651.
-"""A copy of a cluster that starts before the original takes over the original's archive. The original is then refused there for good,
+"""Guards against this: a copy of a cluster that starts before the original takes over the original's archive. The original is then refused there for good,
 and its standby takes the copy's writes, so a failover loses what the original had committed and archived.
 
 Promise: "A URL holds one history. Another cluster, or a history that has parted from the index, changes nothing there." docs/recovery.md

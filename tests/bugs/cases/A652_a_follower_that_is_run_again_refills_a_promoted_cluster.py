@@ -1,5 +1,4 @@
-# Expected to fail: open bug A652.
-"""`restore --follow`, run again after its standby was promoted, loads the old cut into the live cluster if that has no keys just then.
+"""Guards against this: `restore --follow`, run again after its standby was promoted, loads the old cut into the live cluster if that has no keys just then.
 
 Promise: 1 and 7. A pop that the durable port answered is for ever. docs/archive.md says to keep that command running, and
 "If that command ends ... run it again", which a service manager does after the promotion too.

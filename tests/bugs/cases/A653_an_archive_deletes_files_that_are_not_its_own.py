@@ -1,5 +1,4 @@
-# Expected to fail: open bug A653.
-"""Pruning deletes every file in `data/NUMBER/` under the archive's URL, whoever wrote it. Here that is a finished backup.
+"""Guards against this: pruning deletes every file in `data/NUMBER/` under the archive's URL, whoever wrote it. Here that is a finished backup.
 
 Promise: "A URL holds one history", and a URL that holds something else is refused. A backup that has succeeded can be restored.
 

@@ -1,5 +1,4 @@
-# Expected to fail: open bug D661.
-"""A switchover that may read the archive but not write it closes the old cluster, fails, and cannot be undone, even with --archive-is-lost.
+"""Guards against this: a switchover that may read the archive but not write it closes the old cluster, fails, and cannot be undone, even with --archive-is-lost.
 
 Promise: docs/archive.md, "reopen the old cluster with `--undo`, which works until the standby is promoted".
 

@@ -1,5 +1,4 @@
-# Expected to fail: open bug D663.
-"""`promote` waits for ever, and says nothing, if the follower lives but can no longer read the archive.
+"""Guards against this: `promote` waits for ever, and says nothing, if the follower lives but can no longer read the archive.
 
 Promise: docs/archive.md, "To fail over ... run `tidemark promote`. If no `--follow` is running, it takes as long as a restore."
 

@@ -1,5 +1,4 @@
-# Expected to fail: open bug D669.
-"""A backup to S3 always fails if the link carries under about 4.5 MB/s (36 Mbit/s), since eight parts of 16 MiB must each be sent within 30 s.
+"""Guards against this: a backup to S3 always fails if the link carries under about 4.5 MB/s (36 Mbit/s), since eight parts of 16 MiB must each be sent within 30 s.
 
 Promise: a backup "can go to `s3://bucket/prefix`".
 

@@ -1,5 +1,4 @@
-# Expected to fail: open bug D669.
-"""An upload that takes over 30 s is thrown away and begun again, however steadily it goes. So one burst of writes stops the archive for good.
+"""Guards against this: an upload that takes over 30 s is thrown away and begun again, however steadily it goes. So one burst of writes stops the archive for good.
 
 Promise: a cluster "can be restored to any time within `archive_keep`, outside gaps". bucket.rs means a request to "be slow for as long as it is not silent".
 

@@ -1,9 +1,8 @@
-# Expected to fail: open bug D674.
-"""An archiver panics with `it was listed` if its node deletes unarchived files while it is still searching them.
+"""Guards against this: an archiver panics with `it was listed` if its node deletes unarchived files while it is still searching them.
 
 Promise: no process of a sound node crashes in a pause (P16), and the archive is made up after an outage of its store.
 
-Trigger: 400 MB are written to one shard while the store is away, and the coordinator restarts, so they fall into one cut. The owner's disk
+Trigger: 400 MB are written to one shard while the store is away, and the coordinator and archivers restart, so they fall into one cut. The owner's disk
 reads 30 MB a second. Its archiver pauses in the middle of that cut, and another copy uploads it.
 
 --control does not pause it.
@@ -28,14 +27,16 @@ os.rename(ARCHIVE, ARCHIVE + "-away")
 open(ARCHIVE, "w").close()
 for number in range(2000):
     need(client("SET", f"{tag}{number % 4}", os.urandom(200_000)) == "OK", "a write failed")
-signal_all(fleet.pids(0, "coordinator"), signal.SIGKILL)
+signal_all([*fleet.pids(0, "coordinator"), *(pid for node in range(3) for pid in fleet.pids(node, "archiver"))], signal.SIGKILL)
 time.sleep(1)
 settle(fleet)
+signal_all(others := fleet.pids(0, "archiver") + fleet.pids(2, "archiver"), signal.SIGSTOP)
 os.remove(ARCHIVE)
 os.rename(ARCHIVE + "-away", ARCHIVE)
 archiver = fleet.pids(1, "archiver")
 need(until(lambda: int(proc_file(f"/proc/{archiver[0]}/io").split()[1]) > 220e6, 30), "the owner's archiver did not read the log")
 signal_all([] if CONTROL else archiver, signal.SIGSTOP)
+signal_all(others, signal.SIGCONT)
 need(until(lambda: archive_of(fleet).get("cut") and archive_of(fleet)["lag_ms"] < 1500, 60), "the archive did not catch up")
 signal_all(archiver, signal.SIGCONT)
 panics = until(lambda: fleet.log("panicked", "it was listed"), 15)

@@ -1,5 +1,4 @@
-# Expected to fail: open bug D675.
-"""The contract: "No reply or commit waits for the archive", which gets a gap "if disks need the room". operations.md: the size of a disk.
+"""Guards against this: the contract: "No reply or commit waits for the archive", which gets a gap "if disks need the room". operations.md: the size of a disk.
 
 Trigger: a numbered database of 400 MB, on a disk of the recommended size, gets an archive whose store is slow. The archiver opens all of
 that shard's files for a snapshot, and keeps them open while it waits for the uploads. Compaction replaces them and they are deleted, but

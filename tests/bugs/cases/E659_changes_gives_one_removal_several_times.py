@@ -1,5 +1,4 @@
-# Expected to fail: open bug E659.
-"""`changes` gives one removal several times: an expired field once for each time that a command names it, and a key that a rename replaces twice.
+"""Guards against this: `changes` gives one removal several times: an expired field once for each time that a command names it, and a key that a rename replaces twice.
 
 Promise: a reader of `changes` "gets every change exactly once".
 

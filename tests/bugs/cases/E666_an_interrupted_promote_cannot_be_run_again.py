@@ -1,5 +1,4 @@
-# Expected to fail: open bug E666.
-"""A `promote` that is interrupted while it loads the last cut refuses to be run again, and both clusters stay closed.
+"""Guards against this: a `promote` that is interrupted while it loads the last cut refuses to be run again, and both clusters stay closed.
 
 Promise: docs/archive.md, of `tidemark promote --config STANDBY`: "If it is interrupted, run it again."
 

@@ -1,5 +1,4 @@
-# Expected to fail: open bug E667.
-"""A standby whose `restore --follow` has ended looks just like one that keeps up, and both are told to "run `tidemark restore` again".
+"""Guards against this: a standby whose `restore --follow` has ended looks just like one that keeps up, and both are told to "run `tidemark restore` again".
 
 Promise: P64. The manual says that this command can end, and must then be run again, but no probe, metric or status says that it has.
 
@@ -27,7 +26,7 @@ old, new = archiving(Fleet("old", 1, shards=4, archive=ARCHIVE).start()), beside
 follower = follow(new)
 time.sleep(2)
 say("while it follows:", before := signs())
-need(new.run("promote")[0] == 0, "it was not promoted") if CONTROL else follower.kill()
+need(new.run("promote", "--yes")[0] == 0, "it was not promoted") if CONTROL else follower.kill()
 time.sleep(20)
 say("20 s later:", after := signs())
 finish(before == after, f"the standby's signs are {'the same' if before == after else 'different'}")

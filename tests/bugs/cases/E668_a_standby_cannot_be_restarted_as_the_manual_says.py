@@ -1,5 +1,4 @@
-# Expected to fail: open bug E668.
-"""`tidemark restart` never begins on a standby, so the manual's way to upgrade or to change a setting does not work there.
+"""Guards against this: `tidemark restart` never begins on a standby, so the manual's way to upgrade or to change a setting does not work there.
 
 Promise: P63, and operations.md: "Replace the binary on every node, and run `tidemark restart`". It names no exception for a standby.
 

@@ -1,5 +1,4 @@
-# Expected to fail: open bug E678.
-"""A sound backup on S3 cannot be checked or restored once its folder has a marker, and no backup goes into a folder that was made beforehand.
+"""Guards against this: a sound backup on S3 cannot be checked or restored once its folder has a marker, and no backup goes into a folder that was made beforehand.
 
 Promise: `restore --check` "reads and decodes every byte" of a backup at `s3://bucket/prefix`. The error names only a temporary directory.
 

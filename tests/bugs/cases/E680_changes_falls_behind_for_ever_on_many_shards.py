@@ -1,5 +1,4 @@
-# Expected to fail: open bug E680.
-"""`changes --follow` makes a request for each shard of each cut, so on many shards or a distant store it falls behind without bound.
+"""Guards against this: `changes --follow` makes a request for each shard of each cut, so on many shards or a distant store it falls behind without bound.
 
 Promise: docs/archive.md, "To feed a ledger, run it with `--follow`". Once it is `archive_keep` behind, changes are lost to it.
 

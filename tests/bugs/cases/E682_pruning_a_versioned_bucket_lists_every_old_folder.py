@@ -1,5 +1,4 @@
-# Expected to fail: open bug E682.
-"""In a MinIO bucket with versioning, each pruning lists every folder that was ever pruned, so its requests grow without bound. No room is freed either.
+"""Guards against this: in a MinIO bucket with versioning, each pruning lists every folder that was ever pruned, so its requests grow without bound. No room is freed either.
 
 Promise: the archive keeps `archive_keep`. By default that is a pruning and a folder each minute, so 43,000 listings for each pruning after a month.
 

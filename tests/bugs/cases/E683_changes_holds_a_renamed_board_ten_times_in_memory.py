@@ -1,5 +1,4 @@
-# Expected to fail: open bug E683.
-"""At the cookbook's rollover of a season, `changes` takes ten times the board's memory, so a reader with less dies at that cut each time.
+"""Guards against this: at the cookbook's rollover of a season, `changes` takes ten times the board's memory, so a reader with less dies at that cut each time.
 
 Promise: docs/archive.md says only that "the command loads the shard into its memory at its first rename".
 

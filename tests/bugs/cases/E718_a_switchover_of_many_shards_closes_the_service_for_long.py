@@ -1,5 +1,4 @@
-# Expected to fail: open bug E718.
-"""A switchover keeps both clusters closed for a time that grows with the square of a worker's shards: 18 s for 4,096, and minutes for 8,192.
+"""Guards against this: a switchover keeps both clusters closed for a time that grows with the square of a worker's shards: 18 s for 4,096, and minutes for 8,192.
 
 Promise: docs/archive.md gives a switchover as the way "to change the number of shards", which may be up to 16,384. Clients time out after 3 s.
 

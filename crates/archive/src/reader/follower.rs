@@ -1,15 +1,20 @@
 //! Going on from a moment, one entry at a time, and the mark that ends the index.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidemark_dpr::{ClusterId, ShardId};
+use tidemark_proto::copy::Payload;
 
 use super::Moment;
 use super::plan::{Plan, fetch, paths, rejected};
 use super::search::{Arrivals, LIST_AFTER};
 use crate::error::Result;
 use crate::{ArchiveError, Body, Bucket, CutLabel, Entry, Flaw, Index};
+
+/// A leader adds an entry every second.
+const NEXT_ENTRY_WITHIN: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(100);
 
 pub struct Follower {
     index: Index,
@@ -59,8 +64,13 @@ impl Follower {
                 let plans = paths(self.base.cut(), cut);
                 let plans =
                     plans.ok_or_else(|| self.index.damaged(entry.number, Flaw::Inconsistent))?;
+                let read = |plan: &Plan| plan.extents().count();
+                let mut fetched = fetch(self.index.bucket(), plans.iter().flat_map(Plan::extents));
+                let payloads = plans.iter().map(|it| fetched.by_ref().take(read(it)).collect());
+                let payloads = payloads.collect::<Result<_>>()?;
+                drop(fetched);
                 (self.next, self.base) = (entry.number + 1, entry);
-                Some(Arrival::Cut(Blocks { bucket: self.index.bucket().clone(), plans }))
+                Some(Arrival::Cut(Blocks { bucket: self.index.bucket().clone(), plans, payloads }))
             }
             Body::Cut(_) => Some(Arrival::CutAfterGap),
             // The index has lost its end, and has grown again to the same number.
@@ -85,13 +95,20 @@ impl Follower {
     }
 }
 
-/// Each shard's blocks from one cut to the next.
+/// Each shard's blocks from one cut to the next. They are all in memory, so that a store which is lost
+/// leaves no standby between two cuts.
 pub struct Blocks {
     bucket: Bucket,
     plans: Vec<Plan>,
+    /// Of each plan's extents.
+    payloads: Vec<Vec<Vec<Payload>>>,
 }
 
 impl Blocks {
+    pub fn is_empty(&self) -> bool {
+        self.payloads.iter().all(Vec::is_empty)
+    }
+
     /// Gives `apply` those of some shards, each shard's in order.
     pub fn read(
         &self,
@@ -99,7 +116,7 @@ impl Blocks {
         mut apply: impl FnMut(ShardId, &[u8]) -> std::result::Result<(), String>,
     ) -> Result<()> {
         let (bucket, plans) = (&self.bucket, &self.plans[shards.clone()]);
-        let mut fetched = fetch(bucket, plans.iter().flat_map(Plan::extents));
+        let mut fetched = self.payloads[shards.clone()].iter().flatten().cloned().map(Ok);
         shards.zip(plans).try_for_each(|(shard, plan)| {
             plan.follow(bucket, &mut fetched, |_, block, extent| {
                 apply(ShardId(shard as u16), &block.bytes)
@@ -150,6 +167,15 @@ impl Index {
             Body::Cut(cut) => (cut.runs, cut.snapshots) = Default::default(),
             Body::Gap { .. } => {}
         }
-        Ok(self.append(&next)? || !matches!(self.require(next.number)?.body, Body::Promoted { .. }))
+        let began = Instant::now();
+        let appended = self.append(&next);
+        // A process that may only read can leave it to the leader.
+        while appended.is_err() && self.get(next.number)?.is_none() {
+            if began.elapsed() > NEXT_ENTRY_WITHIN {
+                return appended;
+            }
+            std::thread::sleep(POLL);
+        }
+        Ok(!matches!(self.require(next.number)?.body, Body::Promoted { .. }))
     }
 }

@@ -16,6 +16,9 @@ use self::plan::{Listing, Plan};
 use crate::error::Result;
 use crate::{ArchiveError, Entry, Index};
 
+/// How long a command waits for each cut, on its way to a time that the archive has yet to reach.
+pub const NEXT_CUT_WITHIN: std::time::Duration = std::time::Duration::from_secs(10);
+
 /// Takes a block or a chunk, or says why it cannot.
 pub type Apply<'a> = &'a mut dyn FnMut(&[u8]) -> std::result::Result<(), String>;
 

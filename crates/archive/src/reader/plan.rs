@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use bytes::Bytes;
 use tidemark_dpr::{Position, ShardId};
 use tidemark_log::end_with;
 use tidemark_proto::copy::Payload;
 
 use super::Apply;
 use crate::error::Result;
-use crate::{ArchiveError, ArchivedCut, Bucket, Extent, Flaw, Index, Run, Snapshot};
+use crate::{ArchiveError, ArchivedCut, Bucket, Extent, Flaw, Index, ObjectId, Run, Snapshot};
 
 /// What some entries list, by shard.
 #[derive(Default)]
@@ -153,19 +154,42 @@ pub(super) fn paths(base: Option<&ArchivedCut>, cut: &ArchivedCut) -> Option<Vec
     ShardId::all(cut.positions.len()).zip(&cut.positions).map(path).collect()
 }
 
+/// Extents that lie together in an object are read by one request, of about this much at most.
+const JOINED_BYTES: u64 = 4 << 20;
+
 /// The payloads of each extent, read ahead and checked.
 pub(super) fn fetch<'a>(
     bucket: &Bucket,
     extents: impl Iterator<Item = &'a Extent> + Clone,
 ) -> impl Iterator<Item = Result<Vec<Payload>>> {
-    let range = |it: &Extent| (it.object.to_string(), Some(it.offset..it.offset + it.bytes));
-    let mut found = bucket.get_many(extents.clone().filter(|it| it.bytes > 0).map(range));
+    let mut requests = Vec::<(ObjectId, Range<u64>)>::new();
+    for it in extents.clone().filter(|it| it.bytes > 0) {
+        match requests.last_mut() {
+            Some((object, range))
+                if (*object, range.end) == (it.object, it.offset)
+                    && range.end - range.start < JOINED_BYTES =>
+            {
+                range.end += it.bytes;
+            }
+            _ => requests.push((it.object, it.offset..it.offset + it.bytes)),
+        }
+    }
+    let ranges =
+        requests.clone().into_iter().map(|(object, range)| (object.to_string(), Some(range)));
+    let (mut found, mut unread, mut unread_bytes) =
+        (bucket.get_many(ranges).zip(requests), Bytes::new(), 0);
     extents.map(move |extent| {
         if extent.bytes == 0 {
             return Ok(Vec::new());
+        } else if unread_bytes == 0 {
+            let missing =
+                || ArchiveError::Missing { place: bucket.place(&extent.object.to_string()) };
+            let (bytes, (_, range)) = found.next().expect("it was asked for");
+            unread_bytes = range.end - range.start;
+            unread = bytes?.ok_or_else(missing)?;
         }
-        let missing = || ArchiveError::Missing { place: bucket.place(&extent.object.to_string()) };
-        let bytes = found.next().expect("it was asked for")?.ok_or_else(missing)?;
+        unread_bytes -= extent.bytes;
+        let bytes = unread.split_to(unread.len().min(extent.bytes as usize));
         extent.decode(bytes).map_err(|flaw| damaged(bucket, extent, flaw))
     })
 }

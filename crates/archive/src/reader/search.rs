@@ -1,9 +1,10 @@
-//! Finding entries by time. Times and `since` never go back, so each search is binary.
+//! Finding entries by time. `since` never goes back, nor do times between two setbacks of a leader's
+//! clock, so each search is binary.
 //!
 //! A search steps over entries that are lost or damaged, unless one of them might be its answer.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use tidemark_dpr::WallTime;
 
@@ -12,6 +13,10 @@ use crate::{ArchiveError, Body, Entry, Index};
 
 /// An entry that does not come may be lost, which only a listing shows.
 pub(super) const LIST_AFTER: Duration = Duration::from_secs(3);
+
+/// A time that is this soon after a cut is within the archive, and not in a lull of its cluster.
+const NEAR_MS: u64 = 5000;
+const POLL: Duration = Duration::from_millis(200);
 
 /// For a reader that waits at the end of the index.
 pub(super) struct Arrivals {
@@ -22,7 +27,11 @@ pub(super) struct Arrivals {
 
 impl Arrivals {
     pub fn new(index: &Index) -> Arrivals {
-        Arrivals { index: index.clone(), sure_at: Instant::now(), is_away: false }
+        Arrivals {
+            index: Index::new(index.bucket().clone().reporting_failures()),
+            sure_at: Instant::now(),
+            is_away: false,
+        }
     }
 
     /// `None` if it has not been written yet, or the store is away.
@@ -60,9 +69,52 @@ impl Index {
         self.get(number)?.ok_or_else(|| self.missing(number))
     }
 
+    /// Returns once no later entry can be of `time` or earlier. Fails if the index gets no entry for
+    /// as long as `patience`, or if that time is further off.
+    pub fn await_time(&self, time: WallTime, patience: Duration) -> Result<()> {
+        let (mut last, mut grown_at) = (0, Instant::now());
+        loop {
+            let end = match self.end() {
+                // The search that follows says what a damaged entry leaves in doubt.
+                Err(ArchiveError::Damaged { .. }) => return Ok(()),
+                end => end?,
+            };
+            if end.time >= time || matches!(end.body, Body::Promoted { .. }) {
+                return Ok(());
+            } else if std::mem::replace(&mut last, end.number) != end.number {
+                grown_at = Instant::now();
+            }
+            if grown_at.elapsed() >= patience
+                || UNIX_EPOCH + Duration::from_millis(time.0) > SystemTime::now() + patience
+            {
+                return Err(ArchiveError::TooNew { end: end.label() });
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+
+    /// The last cut at or before a time. After a setback the same times come again, and it is the
+    /// latest stretch that has a cut near that time that counts, or else the nearest cut.
+    pub(super) fn last_cut_by(
+        &self,
+        time: WallTime,
+        numbers: &Range<u64>,
+    ) -> Result<Option<Entry>> {
+        let setbacks = self.setbacks()?.into_iter().filter(|it| numbers.contains(it));
+        let (mut end, mut nearest) = (numbers.end, None::<Entry>);
+        for start in setbacks.rev().chain([numbers.start]) {
+            let cut = self.last_cut_where(&(start..end), |it| it.time <= time)?;
+            if cut.as_ref().is_some_and(|it| time.0 - it.time.0 <= NEAR_MS) {
+                return Ok(cut);
+            }
+            (end, nearest) = (start, cut.into_iter().chain(nearest).max_by_key(|it| it.time));
+        }
+        Ok(nearest)
+    }
+
     /// The last cut at or before a time that is in no gap.
     pub(super) fn cut_at(&self, time: WallTime, numbers: &Range<u64>) -> Result<Entry> {
-        let Some(cut) = self.last_cut_where(numbers, |it| it.time <= time)? else {
+        let Some(cut) = self.last_cut_by(time, numbers)? else {
             return Err(self.too_old(numbers)?);
         };
         if cut.time < time && numbers.contains(&(cut.number + 1)) {

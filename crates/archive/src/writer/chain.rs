@@ -33,6 +33,8 @@ pub struct Chain {
     pub snapshots: Vec<Snapshot>,
     /// Of the copies that last gave runs.
     pub footprints: BTreeMap<ShardId, Footprint>,
+    /// How many runs each shard has had since its base, under this leader.
+    pub runs: BTreeMap<ShardId, u64>,
 }
 
 pub fn is_empty(position: Position) -> bool {
@@ -42,7 +44,14 @@ pub fn is_empty(position: Position) -> bool {
 impl Chain {
     pub fn empty(shards: usize, restore: Option<RestoreId>) -> Chain {
         let (positions, bases) = (vec![Position::default(); shards], vec![None; shards]);
-        Chain { positions, restore, bases, snapshots: Vec::new(), footprints: BTreeMap::new() }
+        Chain {
+            positions,
+            restore,
+            bases,
+            snapshots: Vec::new(),
+            footprints: BTreeMap::new(),
+            runs: BTreeMap::new(),
+        }
     }
 
     pub fn after(ArchivedCut { positions, resume, .. }: ArchivedCut) -> Chain {
@@ -56,6 +65,7 @@ impl Chain {
 
     pub fn set_base(&mut self, shard: ShardId, position: Position, since: u64) {
         let base = Base { since, offset: position.offset };
+        self.runs.remove(&shard);
         if self.bases[shard.index()].replace(base).is_none() {
             self.positions[shard.index()] = position;
         }
@@ -75,10 +85,11 @@ impl Chain {
         let base = self.bases[shard.index()].expect("every shard has started");
         let logged_bytes = self.positions[shard.index()].offset - base.offset;
         let entries = number.saturating_sub(base.since);
+        let runs = self.runs.get(&shard).copied().unwrap_or(0);
         let is_long = |&Footprint { snapshot_bytes, log_bytes, .. }| {
             let copy_bytes = snapshot_bytes + log_bytes;
             logged_bytes >= (LOG_PER_SNAPSHOT * snapshot_bytes).max(LOG_PER_COPY * copy_bytes)
-                || entries >= (copy_bytes / BYTES_PER_REQUEST).max(MIN_RUNS_PER_SNAPSHOT)
+                || runs >= (copy_bytes / BYTES_PER_REQUEST).max(MIN_RUNS_PER_SNAPSHOT)
         };
         entries >= (keep.as_secs() / SNAPSHOTS_PER_KEEP).max(1)
             || (logged_bytes > 0 && self.footprints.get(&shard).is_some_and(is_long))

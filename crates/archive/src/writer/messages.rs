@@ -3,18 +3,29 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use tidemark_dpr::{ClusterId, NodeId, Position, ShardId};
+use tidemark_dpr::{ClusterId, NodeId, Position, ShardId, WallTime};
 use tidemark_log::Footprint;
-use tidemark_proto::{Message, NameDigest};
+use tidemark_proto::{ArchiveId, Message, NameDigest};
 
+use super::sampler::Sample;
 use crate::{Run, Snapshot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToIndexer {
     /// To every coordinator, a few times a second. The node has removed files of these shards.
-    Poll { name: NameDigest, node: NodeId, number: u64, unarchived: Vec<ShardId> },
+    /// `used` is the highest number that it has heard of in an index. If it `is_stopping`, it waits for a cut.
+    Poll {
+        name: NameDigest,
+        node: NodeId,
+        number: u64,
+        unarchived: Vec<ShardId>,
+        used: Option<(ArchiveId, u64)>,
+        is_stopping: bool,
+    },
     /// An order's outcomes, one for each span, or why nothing could be stored.
     Done(u64, Result<Vec<Outcome>, String>),
+    /// The cuts that an earlier leader had yet to archive.
+    Backlog(Vec<Sample>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +35,12 @@ pub enum ToUploader {
     /// Any other coordinator's. The leader may be one that the node's config does not name.
     Colleagues(Vec<SocketAddr>),
     Order(Order),
+    /// A cut that must wait its turn.
+    Cut(Sample),
+    /// The leader has stopped, and none follows. Whether it has left commits out of the archive.
+    Ended {
+        is_behind: bool,
+    },
 }
 
 impl Message for ToIndexer {
@@ -46,6 +63,12 @@ pub struct Progress {
     pub later: Serial,
     /// No block that this cut has is needed any more.
     pub done: Serial,
+    /// The time of the index's last entry.
+    pub archived: WallTime,
+    /// The highest number that the index has had. Nodes remember it, since a store can lose its end.
+    pub used: (ArchiveId, u64),
+    /// Whether a node that stops would wait in vain for the next cut.
+    pub is_stuck: bool,
 }
 
 /// A node does one order of each kind at a time, so that a long snapshot holds up no cut.

@@ -17,12 +17,15 @@
 //! | --- | --- | --- |
 //! | `sampler` | Takes cuts from the leader's views | no |
 //! | `indexer` | The queue of cuts, and gaps | no |
+//! | `tip` | The end of the index, and the next entry's time and period | no |
 //! | `chain` | When a shard gets a snapshot | no |
 //! | `orders` | Which node is asked for what, and when a block counts as lost | no |
+//! | `backlog` | The queue's cuts, kept by a few nodes for the next leader | no |
 //! | `releases` | When a node may delete a removed file | no |
 //! | `uploader` | Carries out an order | yes |
 //! | `requests` | The indexer's reads and writes of the index, and deleting what is too old | yes |
 
+mod backlog;
 mod chain;
 mod indexer;
 mod messages;
@@ -32,11 +35,13 @@ mod requests;
 mod sampler;
 #[cfg(test)]
 mod tests;
+mod tip;
 mod uploader;
 
+pub use backlog::Backlog;
 pub use indexer::Indexer;
-pub use messages::{Order, Task, ToIndexer, ToUploader};
+pub use messages::{Order, Progress, Serial, Task, ToIndexer, ToUploader};
 pub use releases::Releases;
 pub use requests::{Reply, Request};
-pub use sampler::Sampler;
+pub use sampler::{Sample, Sampler};
 pub use uploader::{Activity, Uploader};

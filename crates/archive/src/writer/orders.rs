@@ -1,6 +1,7 @@
 //! Gets each stretch of log, and each snapshot, from some node that has it.
 //!
 //! The owner is asked first, then the other copies, then any node with removed files of the shard.
+//! A node that is late, or has just failed, is asked last, and what it is late with is asked of another too.
 //! A node may have only the end of a stretch, and the rest is then asked of the others.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,11 @@ const RETRY_SNAPSHOT_AFTER: Duration = Duration::from_secs(1);
 const LOST_AFTER: Duration = Duration::from_secs(3);
 /// The same while some node is not heard, since it may be restarting.
 const LOST_WITHOUT_A_NODE_AFTER: Duration = Duration::from_secs(60);
+
+/// An order of runs that takes this long may be on a node that cannot reach the store.
+const LATE_AFTER: Duration = Duration::from_secs(3);
+/// How long a node is asked last after an order has failed.
+const AVOID_FOR: Duration = Duration::from_secs(60);
 
 /// What the indexer asks about its cluster.
 pub trait Cluster {
@@ -64,7 +70,8 @@ struct Need {
     span: Span,
     /// For a snapshot, the number of the first entry that could list runs after it.
     since: u64,
-    is_ordered: bool,
+    /// The nodes that have an order for this very span. The first to store it counts.
+    ordered: Vec<NodeId>,
     /// The id of the last order before it was wanted. A long order gets to the oldest needs first.
     wanted_after: u64,
     /// Since every node was last tried.
@@ -77,9 +84,26 @@ struct Need {
 #[derive(Default)]
 struct Node {
     unarchived: BTreeSet<ShardId>,
-    /// Each with its id, its period and what it is for.
-    orders: BTreeMap<Task, (u64, u32, Vec<Key>)>,
-    failure: Option<String>,
+    orders: BTreeMap<Task, Given>,
+    failure: Option<(String, Time)>,
+}
+
+/// An order that is out.
+struct Given {
+    id: u64,
+    period: u32,
+    at: Time,
+    keys: Vec<Key>,
+}
+
+impl Node {
+    fn is_late(&self, now: Time) -> bool {
+        self.orders.get(&Task::Runs).is_some_and(|it| now - it.at >= LATE_AFTER)
+    }
+
+    fn is_avoided(&self, now: Time) -> bool {
+        self.is_late(now) || self.failure.as_ref().is_some_and(|(_, at)| now - *at < AVOID_FOR)
+    }
 }
 
 pub enum Stored {
@@ -98,8 +122,8 @@ pub struct Orders {
 
 impl Need {
     fn new(span: Span, wanted_after: u64) -> Need {
-        let (since, is_ordered, tried, retry_at, lacking) = Default::default();
-        Need { span, since, is_ordered, wanted_after, tried, retry_at, lacking }
+        let (since, ordered, tried, retry_at, lacking) = Default::default();
+        Need { span, since, ordered, wanted_after, tried, retry_at, lacking }
     }
 
     fn note_lacking(&mut self, now: Time, node: NodeId) {
@@ -116,7 +140,7 @@ impl Orders {
     pub fn want_snapshot(&mut self, span: Span, since: u64) {
         let need =
             self.needs.entry((None, span.shard)).or_insert_with(|| Need::new(span, self.last_id));
-        if !need.is_ordered {
+        if need.ordered.is_empty() {
             (need.span, need.since) = (span, since);
         }
     }
@@ -133,7 +157,7 @@ impl Orders {
     pub fn clear(&mut self) {
         self.needs.clear();
         let orders = self.nodes.values_mut().flat_map(|it| it.orders.values_mut());
-        orders.for_each(|(.., keys)| keys.clear());
+        orders.for_each(|it| it.keys.clear());
     }
 
     pub fn is_idle(&self) -> bool {
@@ -163,22 +187,28 @@ impl Orders {
     }
 
     pub fn oldest_period(&self) -> Option<u32> {
-        self.nodes.values().flat_map(|it| it.orders.values()).map(|(_, period, _)| *period).min()
+        self.nodes.values().flat_map(|it| it.orders.values()).map(|it| it.period).min()
     }
 
     /// Why some node's last order came to nothing.
     pub fn failure(&self) -> Option<String> {
-        self.nodes.iter().find_map(|(id, it)| Some(format!("node {id}: {}", it.failure.as_ref()?)))
+        self.nodes
+            .iter()
+            .find_map(|(id, it)| Some(format!("node {id}: {}", it.failure.as_ref()?.0)))
     }
 
     pub fn handle_poll(&mut self, node: NodeId, unarchived: Vec<ShardId>) {
+        // A node that is back gets the whole wait, since its files may be on their way to `unarchived/`.
+        if !self.nodes.contains_key(&node) {
+            self.needs.values_mut().for_each(|it| it.lacking = None);
+        }
         self.nodes.entry(node).or_default().unarchived = BTreeSet::from_iter(unarchived);
     }
 
     pub fn handle_gone(&mut self, node: NodeId) {
         let orders = self.nodes.remove(&node).into_iter().flat_map(|it| it.orders.into_values());
-        for key in orders.flat_map(|(.., keys)| keys) {
-            self.needs.entry(key).and_modify(|it| it.is_ordered = false);
+        for key in orders.flat_map(|it| it.keys) {
+            self.needs.entry(key).and_modify(|it| it.ordered.retain(|&it| it != node));
         }
     }
 
@@ -190,19 +220,23 @@ impl Orders {
         result: Result<Vec<Outcome>, String>,
     ) -> Vec<Stored> {
         let Some(node) = self.nodes.get_mut(&from) else { return Vec::new() };
-        let task = node.orders.iter().find(|(_, order)| order.0 == id).map(|(&task, _)| task);
-        let Some((.., keys)) = task.and_then(|it| node.orders.remove(&it)) else {
+        let task = node.orders.iter().find(|(_, order)| order.id == id).map(|(&task, _)| task);
+        let Some(Given { keys, .. }) = task.and_then(|it| node.orders.remove(&it)) else {
             return Vec::new();
         };
-        node.failure = result.as_ref().err().cloned();
+        node.failure = result.as_ref().err().map(|why| (why.clone(), now));
         let (mut outcomes, mut stored) = (result.into_iter().flatten(), Vec::new());
         for key in keys {
             let outcome = outcomes.next();
-            let Some(need) = self.needs.get_mut(&key).filter(|it| it.is_ordered) else { continue };
-            need.is_ordered = false;
+            let Some(need) = self.needs.get_mut(&key).filter(|it| it.ordered.contains(&from))
+            else {
+                continue;
+            };
+            need.ordered.retain(|&it| it != from);
             match (outcome, key.0) {
                 (Some(Outcome::Runs(runs, footprint)), Some(cut)) if leads_to(&runs, need.span) => {
                     (need.span.to, need.lacking, need.tried) = (runs[0].from, None, vec![from]);
+                    need.ordered.clear();
                     if need.span.to == need.span.from {
                         self.needs.remove(&key);
                     }
@@ -231,15 +265,20 @@ impl Orders {
     /// Gives each node that is free all that it is to be asked for.
     pub fn poll(&mut self, now: Time, cluster: &impl Cluster, period: u32) -> Vec<(NodeId, Order)> {
         let mut batches = BTreeMap::<_, (Vec<Key>, Vec<Span>)>::new();
-        let is_due = |(_, it): &(&Key, &mut Need)| !it.is_ordered && now >= it.retry_at;
+        let nodes = &self.nodes;
+        let is_due = |(key, it): &(&Key, &mut Need)| {
+            now >= it.retry_at
+                && it.ordered.iter().all(|node| key.0.is_some() && nodes[node].is_late(now))
+        };
         let mut due = Vec::from_iter(self.needs.iter_mut().filter(is_due));
         due.sort_by_key(|(_, it)| it.wanted_after);
         for (&key, need) in due {
             let task = if key.0.is_some() { Task::Runs } else { Task::Snapshots };
-            match candidates(&self.nodes, cluster, key.1).find(|it| !need.tried.contains(it)) {
+            let untried = candidates(nodes, cluster, key.1).filter(|it| !need.tried.contains(it));
+            match untried.min_by_key(|it| (nodes[it].is_avoided(now), nodes[it].is_late(now))) {
                 Some(node) if self.nodes[&node].orders.contains_key(&task) => {}
                 Some(node) => {
-                    need.is_ordered = true;
+                    need.ordered.push(node);
                     let (keys, spans) = batches.entry((node, task)).or_default();
                     keys.push(key);
                     spans.push(need.span);
@@ -250,7 +289,11 @@ impl Orders {
         let order = |((node, task), (keys, spans)): ((NodeId, Task), _)| {
             self.last_id += 1;
             let id = self.last_id;
-            self.nodes.entry(node).or_default().orders.insert(task, (id, period, keys));
+            self.nodes
+                .entry(node)
+                .or_default()
+                .orders
+                .insert(task, Given { id, period, at: now, keys });
             (node, Order { id, task, cluster: cluster.id(), period, spans })
         };
         batches.into_iter().map(order).collect()

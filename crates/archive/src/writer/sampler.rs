@@ -5,13 +5,14 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tidemark_dpr::{Now, Position, Time, WallTime};
 use tidemark_proto::{Point, RestoreId, View};
 
 const EVERY: Duration = Duration::from_secs(1);
 const AWAITED_EVERY: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sample {
     pub time: WallTime,
     pub point: Point,
@@ -37,18 +38,19 @@ pub struct Sampler {
 }
 
 impl Sampler {
-    /// `positions` are those of the `decided` view's cut.
+    /// `positions` are those of the `decided` view's cut. While a node `is_stopping`, cuts come sooner.
     pub fn poll(
         &mut self,
         now: Now,
         announced: &View,
         decided: &View,
         positions: &[Position],
+        is_stopping: bool,
     ) -> Option<Sample> {
         // Clients wait for a switchover, and that waits for the last commit to be archived.
-        let is_awaited = announced.restore.as_ref().is_some_and(|it| it.id.is_of_switchover())
-            && announced.point().progress > self.last.0
-            && now.time >= self.last.1 + AWAITED_EVERY;
+        let is_switching = announced.closed_by().is_some_and(RestoreId::is_of_switchover)
+            && announced.point().progress > self.last.0;
+        let is_awaited = (is_switching || is_stopping) && now.time >= self.last.1 + AWAITED_EVERY;
         if self.noted.is_none() && (now.time >= self.due_at || is_awaited) {
             self.noted = note(announced, decided, positions);
         }

@@ -85,7 +85,9 @@ struct Shard {
 struct Node {
     unarchived: BTreeMap<String, (ShardId, Range<usize>)>,
     releases: Releases,
+    backlog: Backlog,
     down_until: u64,
+    used: Option<(ArchiveId, u64)>,
 }
 
 struct World {
@@ -104,6 +106,10 @@ struct World {
     entries: Vec<Entry>,
     /// While this is so, a new cut need not be readable.
     is_damaged: bool,
+    is_copy: bool,
+    /// Whether the leaders' appends are refused.
+    is_read_only: bool,
+    steps_per_request: u64,
 }
 
 impl World {
@@ -124,6 +130,9 @@ impl World {
             leaders: Vec::new(),
             entries: Vec::new(),
             is_damaged: false,
+            is_copy: false,
+            is_read_only: false,
+            steps_per_request: 1,
         };
         world.change_leader();
         world
@@ -154,7 +163,7 @@ impl World {
         }
         self.known.eras.push(EraId(self.rng.random()));
         self.skew_ms = self.rng.random_range(0..3000);
-        let indexer = Indexer::new(self.rng.random(), ARCHIVE, KEEP, self.now().1);
+        let indexer = Indexer::new(self.rng.random(), ARCHIVE, KEEP, self.is_copy, self.now().1);
         let (noted, requests, orders, deposed) = Default::default();
         let known = self.known.clone();
         self.leaders.push(Leader { known, indexer, noted, requests, orders, deposed });
@@ -236,11 +245,13 @@ impl World {
 
     fn ask_store(&mut self, request: Request) -> Reply {
         let away = || crate::ArchiveError::Store { place: "model".into(), why: "away".into() };
-        if self.step < self.away_until {
+        if self.step < self.away_until
+            || (self.is_read_only && matches!(request, Request::Append { .. }))
+        {
             return request.run(Err(away()));
         }
         let reply = request.clone().run(Ok(self.index.clone()));
-        if let (Request::Append(entry, _), Reply::Appended(Ok(true))) = (&request, &reply)
+        if let (Request::Append { entry, .. }, Reply::Appended(Ok(true))) = (&request, &reply)
             && entry.number > self.entries.len() as u64
         {
             assert_eq!(self.known.archives, [ARCHIVE], "the next leader would not know of it");
@@ -259,7 +270,11 @@ impl World {
             }
         }
         if let Some(sample) = leader.noted.take_if(|_| self.rng.random()) {
-            leader.indexer.handle_sample(Sample { time: wall, ..sample });
+            let sample = Sample { time: wall, ..sample };
+            if !leader.indexer.is_nearly_idle() && leader.deposed.is_none() {
+                self.nodes.iter_mut().for_each(|it| it.backlog.handle_cut(sample.clone()));
+            }
+            leader.indexer.handle_sample(sample);
         } else if self.step.is_multiple_of(10) {
             leader.noted =
                 Some(leader.deposed.as_ref().map_or_else(|| self.cut(), |it| it.0.clone()));
@@ -271,7 +286,12 @@ impl World {
             } else if self.rng.random() {
                 let poll = node.releases.begin_poll(node.unarchived.keys().cloned());
                 let shards = node.unarchived.values().map(|it| it.0).collect();
-                let progress = leader.indexer.handle_poll(id, shards);
+                let progress = leader.indexer.handle_poll(id, shards, node.used);
+                node.used = Some(progress.used);
+                node.backlog
+                    .handle_progress(progress)
+                    .into_iter()
+                    .for_each(|it| leader.indexer.handle_backlog(it));
                 for name in node.releases.handle_progress(poll, progress) {
                     node.unarchived.remove(&name);
                 }
@@ -285,7 +305,8 @@ impl World {
                 leader.orders.push_back((node, order));
             }
         }
-        for request in std::mem::take(&mut leader.requests) {
+        let is_answered = self.step.is_multiple_of(self.steps_per_request);
+        for request in if is_answered { std::mem::take(&mut leader.requests) } else { Vec::new() } {
             let reply = self.ask_store(request);
             leader.indexer.handle_reply(now, reply, &leader.known);
         }
@@ -364,11 +385,13 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn moves_restarts_failovers_and_an_absent_store_leave_no_gap() {
-    for seed in seeds() {
+    // In this one a shard leaves a node just as that comes back.
+    for seed in seeds().chain([54]) {
         let mut world = World::new(seed);
         world.run(120, World::harmless_faults);
         world.settle();
-        assert_eq!(world.gaps(), 0, "seed {seed}");
+        let gap = world.entries.iter().find(|it| it.cut().is_none());
+        assert_eq!(gap, None, "seed {seed}");
     }
 }
 
@@ -511,4 +534,160 @@ fn a_follower_takes_no_mark_that_follows_another_cut_of_the_same_number() {
     world.index.append(&Entry { time: WallTime(last.time.0 + 1), ..last }).unwrap();
     world.index.promote(ClusterId(2), || Ok::<_, crate::ArchiveError>(())).unwrap();
     assert!(matches!(follower.poll(), Ok(Some(Arrival::CutAfterGap))));
+}
+
+#[test]
+fn the_mark_is_seen_by_a_leader_that_may_not_write() {
+    let mut world = World::new(0);
+    world.run(5, |_| {});
+    world.is_read_only = true;
+    world.run(5, |_| {});
+    world.index.promote(ClusterId(2), || Ok::<_, crate::ArchiveError>(())).unwrap();
+    world.run(5, |_| {});
+    assert!(world.leaders[0].indexer.is_promoted());
+}
+
+#[test]
+fn a_copy_of_the_cluster_adds_nothing_to_its_originals_index() {
+    let mut world = World::new(0);
+    world.run(5, |_| {});
+    let last = world.index.last().unwrap();
+    (world.leaders, world.known.archives, world.is_copy) = (Vec::new(), Vec::new(), true);
+    world.change_leader();
+    world.run(20, |_| {});
+    assert_eq!(world.index.last().unwrap(), last);
+    assert!(world.leaders[0].indexer.is_refused());
+}
+
+#[test]
+fn no_number_is_used_for_a_second_cut_by_this_leader_or_the_next() {
+    for has_new_leader in [false, true] {
+        let mut world = World::new(0);
+        world.run(15, |_| {});
+        let last = world.nodes.iter().map(|it| it.used.unwrap().1).max().unwrap();
+        world.index.delete(last - 4..last + 9).unwrap();
+        world.is_damaged = true;
+        if has_new_leader {
+            world.leaders.clear();
+            world.change_leader();
+        }
+        world.run(15, |_| {});
+        assert!(world.index.read(last - 4..last + 2).all(|it| it.unwrap().cut().is_none()));
+        assert!(Moment::find(&world.index, None).unwrap().number > last);
+    }
+}
+
+#[test]
+fn pruning_leaves_what_is_not_the_archives_and_puts_back_its_claim() {
+    let mut world = World::new(0);
+    let bucket = world.index.bucket().clone();
+    let others = ["data/20270110/shard-0", "data/0000000007/1-f"];
+    others.iter().for_each(|it| bucket.put(it, "mine".into()).unwrap());
+    world.run(20, |_| {});
+    bucket.delete(["cluster".into()]).unwrap();
+    world.change_leader();
+    world.run(100, |_| {});
+    assert!(world.index.first().unwrap() > Some(20));
+    assert!(others.iter().chain(&["cluster"]).all(|it| bucket.get(it).unwrap().is_some()));
+}
+
+#[test]
+fn a_store_that_takes_no_more_is_still_pruned() {
+    let mut world = World::new(0);
+    world.run(35, |_| {});
+    world.is_read_only = true;
+    world.run(60, |_| {});
+    assert!(world.index.first().unwrap() > Some(10));
+    Moment::find(&world.index, None).unwrap();
+}
+
+#[test]
+fn a_clock_that_was_a_year_off_spoils_only_its_own_cuts_times() {
+    const YEAR_MS: u64 = 365 * 86_400_000;
+    for skews in [[0, YEAR_MS, 0], [YEAR_MS, 0, YEAR_MS]] {
+        let mut world = World::new(0);
+        world.is_damaged = true;
+        for skew_ms in skews {
+            world.leaders.clear();
+            world.skew_ms = skew_ms;
+            world.run(1, |_| {});
+            world.change_leader();
+            world.skew_ms = skew_ms;
+            world.run(6, |_| {});
+        }
+        let wanted = world.now().1;
+        world.run(5, |_| {});
+        let found = Moment::find(&world.index, Some(wanted)).unwrap();
+        assert!(wanted.0 - found.time.0 < 2000);
+        let early = &world.entries[2];
+        assert_eq!(Moment::find(&world.index, Some(early.time)).unwrap().number, early.number);
+        world.run(200, |_| {});
+        assert!(world.index.first().unwrap() > Some(100) && world.objects() < 200);
+    }
+}
+
+#[test]
+fn a_node_that_never_answers_holds_up_no_cut_that_another_has() {
+    struct Mirrored(Known);
+    impl Cluster for Mirrored {
+        fn id(&self) -> ClusterId {
+            self.0.id
+        }
+        fn archives(&self) -> &[ArchiveId] {
+            &[]
+        }
+        fn lacks(&self, _: Point) -> bool {
+            false
+        }
+        fn copies(&self, _: ShardId) -> impl Iterator<Item = NodeId> {
+            self.nodes()
+        }
+        fn nodes(&self) -> impl Iterator<Item = NodeId> {
+            self.0.nodes()
+        }
+    }
+    let (cluster, mut orders) = (Mirrored(World::new(0).known), orders::Orders::default());
+    cluster.nodes().for_each(|it| orders.handle_poll(it, Vec::new()));
+    let span = Span { shard: ShardId(0), from: Position::default(), to: Position::default() };
+    orders.want_runs(Serial(1), span);
+    let mut asked_at = |seconds: u64| {
+        let given = orders.poll(Time(seconds * 1_000_000_000), &cluster, 0);
+        Vec::from_iter(given.into_iter().map(|it| it.0.0))
+    };
+    assert_eq!([0, 1, 4, 5].map(&mut asked_at), [vec![0], vec![], vec![1], vec![]]);
+}
+
+#[test]
+fn appends_that_are_slow_each_stand_for_several_cuts() {
+    let mut world = World::new(0);
+    world.steps_per_request = 15;
+    world.run(120, |_| {});
+    let status = world.leaders[0].indexer.status(world.now().1, &world.known);
+    assert!(status.lag < Duration::from_secs(10), "{status:?}");
+    assert_eq!(world.gaps(), 0);
+}
+
+#[test]
+fn a_shard_that_is_seldom_written_is_not_due_for_a_snapshot() {
+    let (mut chain, shard, day) =
+        (chain::Chain::empty(1, None), ShardId(0), Duration::from_secs(86_400));
+    chain.set_base(shard, Position::default(), 1);
+    chain.positions[0].offset = 100;
+    chain.footprints.insert(shard, Footprint { snapshot_bytes: 8 << 20, ..Footprint::default() });
+    chain.runs.insert(shard, 1);
+    assert!(!chain.is_due(shard, 1000, day));
+    chain.runs.insert(shard, 1000);
+    assert!(chain.is_due(shard, 1000, day));
+}
+
+#[test]
+fn the_seconds_of_an_outage_outlast_the_leader() {
+    let mut world = World::new(0);
+    world.run(5, |_| {});
+    world.away_until = world.step + 300;
+    world.run(20, |_| {});
+    world.change_leader();
+    world.run(25, |_| {});
+    assert!(world.entries.windows(2).all(|it| it[1].time.0 - it[0].time.0 <= 6000));
+    assert_eq!(world.gaps(), 0);
 }

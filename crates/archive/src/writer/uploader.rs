@@ -178,6 +178,8 @@ struct Objects {
     activity: Activity,
     open: Option<Object>,
     uploads: VecDeque<JoinHandle<Result<()>>>,
+    /// Of all that it has begun to upload.
+    names: Vec<String>,
     outcome: Result<()>,
 }
 
@@ -195,6 +197,7 @@ impl Objects {
             activity,
             open: None,
             uploads,
+            names: Vec::new(),
             outcome: Ok(()),
         }
     }
@@ -224,6 +227,7 @@ impl Objects {
     fn upload(&mut self, left: usize) {
         if let Some(object) = self.open.take().filter(|_| self.outcome.is_ok()) {
             let bucket = self.bucket.clone();
+            self.names.push(object.id().to_string());
             self.uploads.push_back(thread::spawn(move || bucket.put_object(object)));
         }
         while self.uploads.len() > left {
@@ -240,6 +244,10 @@ impl Objects {
 
     fn finish(mut self) -> Result<()> {
         self.upload(0);
+        // No entry will name them, and each repeat would take more of a store that may be full.
+        if self.outcome.is_err() && self.names.len() > 1 {
+            let _ = self.bucket.delete(self.names);
+        }
         self.outcome
     }
 }

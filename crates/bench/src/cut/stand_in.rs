@@ -173,6 +173,7 @@ impl StandIn {
             | Change::Masters
             | Change::InOneZone(..)
             | Change::Archive(_)
+            | Change::Reopened
             | Change::Era(..) => {}
         }
         Ok(())

@@ -136,7 +136,7 @@ impl Leader {
             surveys: Surveys::default(),
             history: History { lineage, rewound, disputes },
             restart_turn: RestartTurn::default(),
-            notes: Notes::default(),
+            notes: Notes::new(now.time),
             cx,
         }
     }
@@ -168,7 +168,15 @@ impl Leader {
     pub fn leadership(&self, now: Time) -> Leadership<'_> {
         let Context { announced, view: decided, finder, .. } = &self.cx;
         let (term, is_confirmed) = (self.publisher.term, self.is_confirmed(now));
-        Leadership { term, is_confirmed, announced, decided, positions: finder.positions() }
+        let is_copy = self.history.lineage.copied_by.is_some();
+        Leadership {
+            term,
+            is_confirmed,
+            is_copy,
+            announced,
+            decided,
+            positions: finder.positions(),
+        }
     }
 
     pub fn record_archive(&mut self, id: ArchiveId) {
@@ -177,6 +185,14 @@ impl Leader {
 
     pub fn close_as_replaced(&mut self) {
         operator::close_as_replaced(&mut self.cx);
+    }
+
+    pub fn await_archive(&mut self) {
+        operator::await_archive(&mut self.cx);
+    }
+
+    pub fn stop_awaiting_archive(&mut self) {
+        operator::stop_awaiting_archive(&mut self.cx);
     }
 
     pub fn note_archive(&mut self, status: ArchiveStatus) {
@@ -492,6 +508,7 @@ impl Leader {
                     self.release_witnessed(now, links);
                 }
             }
+            OperatorToCoordinator::Accept(Risk::NoArchive) => self.stop_awaiting_archive(),
             OperatorToCoordinator::Accept(Risk::OldDisk(node)) => self.cx.disks.accept(node),
             OperatorToCoordinator::Accept(Risk::LostShard(shard)) => {
                 self.placer.give_up(&mut self.cx, now, shard);
@@ -505,6 +522,9 @@ impl Leader {
             OperatorToCoordinator::EndRestartTurn(id) => self.restart_turn.end(id),
             OperatorToCoordinator::Restore(id, step) => {
                 outcome = operator::restore(&mut self.cx, id, step);
+                if outcome.is_ok() {
+                    self.notes.restore_heard_at = now;
+                }
             }
         }
         match outcome {

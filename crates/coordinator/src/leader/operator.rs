@@ -28,6 +28,10 @@ pub enum OrderError {
     SwitchoverReplaced,
     #[error("a standby has taken this cluster's place, so it stays closed; start a new one")]
     Replaced,
+    #[error("the cluster has yet to read its archive; see `tidemark status`")]
+    AwaitsArchive,
+    #[error("this standby has been promoted, so it follows that archive no more")]
+    Promoted,
 }
 
 pub fn set_draining(cx: &mut Context, id: NodeId, is_draining: bool) -> Result<(), OrderError> {
@@ -86,10 +90,23 @@ pub fn record_archive(cx: &mut Context, id: ArchiveId) {
 
 /// Closes the cluster for good.
 pub fn close_as_replaced(cx: &mut Context) {
-    let replaced = Restore { id: RestoreId::REPLACED, is_filling: false, shards: Vec::new() };
+    let replaced = Restore::closing(RestoreId::REPLACED);
     if cx.view.restore.as_ref() != Some(&replaced) {
         tracing::warn!("a standby has been promoted from this cluster's archive, so it closes");
         cx.decide(Change::Restore(replaced));
+    }
+}
+
+/// A standby may have been promoted while the leader stood still.
+pub fn await_archive(cx: &mut Context) {
+    if cx.view.restore.is_none() && !cx.view.archives.is_empty() {
+        cx.decide(Change::Restore(Restore::closing(RestoreId::RESUMED)));
+    }
+}
+
+pub fn stop_awaiting_archive(cx: &mut Context) {
+    if cx.view.closed_by().is_some_and(RestoreId::awaits_archive) {
+        cx.decide(Change::Reopened);
     }
 }
 
@@ -98,6 +115,13 @@ pub fn restore(cx: &mut Context, id: RestoreId, step: RestoreStep) -> Result<(),
     let current = cx.view.restore.as_ref();
     let next = match (step, current) {
         (_, Some(it)) if it.id == RestoreId::REPLACED => return Err(OrderError::Replaced),
+        (_, Some(it)) if it.id.awaits_archive() => return Err(OrderError::AwaitsArchive),
+        // Its keys are now its clients', even if it has none.
+        (RestoreStep::Close, None)
+            if cx.view.restored.is_some_and(|it| id.follows_same_source(it)) =>
+        {
+            return Err(OrderError::Promoted);
+        }
         (_, Some(it)) if it.id.is_of_switchover() && !id.is_of_switchover() => {
             return Err(OrderError::SwitchingOver);
         }
@@ -113,7 +137,7 @@ pub fn restore(cx: &mut Context, id: RestoreId, step: RestoreStep) -> Result<(),
         }
         (RestoreStep::CloseFor(shards), _) => Restore { id, is_filling: false, shards },
         (RestoreStep::Close, Some(it)) => Restore { id, ..it.clone() },
-        (RestoreStep::Close, None) => Restore { id, is_filling: false, shards: Vec::new() },
+        (RestoreStep::Close, None) => Restore::closing(id),
         (RestoreStep::Open, _) if cx.view.restored == Some(id) => return Ok(()),
         // A switchover fills nothing, and only asks whether it still has the cluster.
         (RestoreStep::Fill, Some(it)) if it.id == id && id.is_of_switchover() => return Ok(()),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_dpr::{NodeId, Recovery, ShardId, Time, WorldLine};
 use tidemark_proto::problems::no_taker;
@@ -27,6 +28,7 @@ const MAX_TROUBLED_SHARDS: usize = 16;
 /// How many workers at their memory limits a status names.
 const MAX_FULL_WORKERS: usize = 16;
 const MAX_LATE_NODES: usize = 8;
+const NOTABLE_STANDBY_STALL: Duration = Duration::from_secs(12);
 /// How many rollbacks a status describes.
 pub(super) const MAX_ROLLBACKS: usize = 16;
 
@@ -40,11 +42,17 @@ pub(super) struct Notes {
     pub census: CensusTaker,
     pub close_calls: CloseCalls,
     pub archive: Option<ArchiveStatus>,
+    /// When a restore last asked for a step, or else when this leadership began.
+    pub restore_heard_at: Time,
     /// What is wrong with the store, if it leads without that, and whether commits do without it too.
     pub store_problem: Option<(String, bool)>,
 }
 
 impl Notes {
+    pub fn new(now: Time) -> Notes {
+        Notes { restore_heard_at: now, ..Notes::default() }
+    }
+
     pub fn add_readings(&mut self, readings: &Readings) {
         self.readings.add(readings);
         self.sessions.extend([self.readings.last_rollback]);
@@ -128,6 +136,15 @@ impl Reporter<'_> {
                 shard.problem = Some(format!("{own}; {problem}"));
             }
         }
+        let is_standby = self.cx.announced.closed_by().is_some_and(|it| it.is_of_standby());
+        let standby_stall = is_standby.then(|| now - self.notes.restore_heard_at);
+        if standby_stall > Some(NOTABLE_STANDBY_STALL) {
+            for problem in shards.iter_mut().flat_map(|it| &mut it.problem) {
+                *problem = format!(
+                    "it gets no cuts, so its follower, archive or source is down; {problem}"
+                );
+            }
+        }
         let workers = layout.members().map(|(worker, member)| WorkerStatus {
             worker,
             member,
@@ -166,6 +183,8 @@ impl Reporter<'_> {
             nodes_ready: NodeSet::new(&ready),
             keys: self.notes.census.total_keys(self.cx),
             archive: self.notes.archive.clone(),
+            standby_stall,
+            is_closed: self.cx.announced.restore.is_some(),
         }
     }
 

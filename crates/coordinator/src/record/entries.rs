@@ -292,7 +292,10 @@ pub(crate) fn write(
     if !is_commit(changes) {
         deltas.write_layout(swap, &view.layout);
     }
-    if changes.iter().any(|change| matches!(change, Change::Restore(_) | Change::Restored(_))) {
+    if changes
+        .iter()
+        .any(|change| matches!(change, Change::Restore(_) | Change::Restored(_) | Change::Reopened))
+    {
         swap.puts.extend([entry(RESTORE, &view.restore), entry(RESTORED, &view.restored)]);
     }
     deltas.write_streams(swap, changes, &view.streams);
@@ -322,7 +325,8 @@ pub(crate) fn write(
             | Change::InOneZone(..)
             | Change::Archive(_)
             | Change::Restore(_)
-            | Change::Restored(_) => {}
+            | Change::Restored(_)
+            | Change::Reopened => {}
         }
     }
 }

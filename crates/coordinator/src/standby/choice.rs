@@ -158,6 +158,8 @@ impl Standby {
                 // A token says what is committed, and from here on the two clusters disagree.
                 record.set_token_key(config, config.token_key());
                 record.lineage.copied_by = Some(config.process_id());
+                // They are the original's.
+                record.view.archives.clear();
             }
         }
         Ok(Plan::Claim(Box::new(Draft { record, source, objection, lacks, has_new_key })))

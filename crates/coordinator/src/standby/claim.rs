@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
-use tidemark_proto::{Edition, Join, Link, Links, Revision, Term};
+use tidemark_proto::{Edition, Join, Link, Links, Restore, RestoreId, Revision, Term};
 
 use crate::members::{is_drained, nodes_to_hear};
 use crate::record::{Record, may_trail};
 use crate::witnesses::{Lull, Witnesses};
-use crate::{Contents, CoordinatorConfig, CoordinatorStore, StoreRequest, Swap};
+use crate::{Contents, CoordinatorConfig, CoordinatorStore, STANDSTILL, StoreRequest, Swap};
 
 /// If the witnesses that a record names have not vouched for it by now, it may be so old that they
 /// have all been replaced.
@@ -135,6 +135,24 @@ impl Claim {
             return false;
         };
         witnesses.check(&draft.record.marking)
+    }
+
+    /// A standby may have been promoted while no leader was at work. So unless the claim `follows_leader`
+    /// closely, the cluster is closed from its first view on, until it has read its archive.
+    pub fn await_archive(&mut self, now: Time, follows_leader: bool) {
+        let Some(Draft { record: Record { view, marking, .. }, .. }) = &mut self.draft else {
+            return;
+        };
+        if view.archives.is_empty() || view.closed_by().is_some_and(|it| it != RestoreId::RESUMED) {
+            return;
+        }
+        if !self.witnesses.is_any_sound(marking) {
+            view.restore = Some(Restore::closing(RestoreId::STARTED));
+        } else if !follows_leader
+            || self.lull.since(marking).is_some_and(|at| now - at >= STANDSTILL)
+        {
+            view.restore = Some(Restore::closing(RestoreId::RESUMED));
+        }
     }
 
     /// Puts the claim's term on the draft, and gives the swap that makes the store hold it.

@@ -405,6 +405,7 @@ impl Standby {
             (self.claim, self.step, self.ask_at) = (None, Step::Read, now);
         } else if claim.has_term() {
             self.step = Step::Claim;
+            claim.await_archive(now, self.watch.has_seen_leader);
             return Some(StoreRequest::Swap(claim.seal()));
         } else if !rivals.are_awaited(now) && (!self.watch.defers(now) || self.suspicion.holds(now))
         {

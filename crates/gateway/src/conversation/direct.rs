@@ -89,6 +89,7 @@ impl Conversation {
             && self.takes_commands(turn)
             && self.is_ordinary()
             && self.stopping.is_none()
+            && !turn.is_replaced
             && !turn.shared.monitors.want_commands(turn.now.time)
             && !self.identity.is_editing()
             && !self.cluster_client.iter().any(|it| it.random_picks.is_redirecting(turn))

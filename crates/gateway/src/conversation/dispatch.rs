@@ -64,6 +64,19 @@ impl Conversation {
             self.client.note_application(args);
         }
         match verb {
+            Verb::Data
+            | Verb::Script
+            | Verb::Blocking
+            | Verb::Chain
+            | Verb::Publish
+            | Verb::Subscribe(_)
+            | Verb::Watch
+            | Verb::Session
+                if turn.is_replaced =>
+            {
+                self.end_with("ERR this cluster is closed for good, since a standby has taken its place; connect to that");
+                Ok(Step::Taken)
+            }
             _ if self.transaction.is_some() => self.in_transaction(turn, words),
             Verb::Data => self.data_command(turn, args),
             Verb::Script => self.start_script_command(turn, args),

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use tidemark_client_core::Core;
 use tidemark_dpr::{Now, Time};
+use tidemark_proto::RestoreId;
 
 use super::Gateway;
 use crate::client::STOP_TIMEOUT;
@@ -13,6 +14,8 @@ use crate::thread::{ConnectionId, Tag};
 pub(super) enum Service {
     Open,
     Drained,
+    /// A standby has taken the cluster's place.
+    Replaced,
     Stopping,
 }
 
@@ -92,8 +95,23 @@ impl Gateway {
 
     /// The same, but each first ends its watches and its transaction, and a drain may be undone.
     pub fn set_drained(&mut self, is_so: bool) {
-        if self.service != Service::Stopping {
+        if matches!(self.service, Service::Open | Service::Drained) {
             self.service = if is_so { Service::Drained } else { Service::Open };
+            self.wake_all();
+        }
+    }
+
+    /// A cluster that is closed for good ends its connections as in a stop, so that their clients look
+    /// for the new one. Later ones are told why at their first command that needs a shard.
+    #[inline]
+    pub(super) fn follow_replacement(&mut self, now: Time, core: &Core<Tag>) {
+        if core.view().is_some_and(|it| it.closed_by() == Some(RestoreId::REPLACED))
+            && matches!(self.service, Service::Open | Service::Drained)
+        {
+            self.service = Service::Replaced;
+            let conversations =
+                self.slots.iter_mut().flatten().map(|it| &mut it.connection.conversation);
+            conversations.filter(|it| it.client.has_spoken()).for_each(|it| it.stop(now));
             self.wake_all();
         }
     }

@@ -58,6 +58,8 @@ pub struct Turn<'a> {
     pub home: Option<&'a Home>,
     /// That worker has been drained, so its connections are to end.
     pub is_drained: bool,
+    /// Whether a standby has taken the cluster's place.
+    pub is_replaced: bool,
     /// The [group](tidemark_command::Watcher::group) of the connections that are open now, once it is drawn.
     pub watch_group: &'a mut Option<u64>,
     pub gaps: &'a Gaps,

@@ -38,6 +38,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const DRAIN_POLL: Duration = Duration::from_millis(100);
 /// How long a drain waits while no coordinator answers, or for its order to be durable.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a drain waits for the archive's next cut.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long an operator's acceptance of a risk is repeated, while no coordinator leads.
 const ACCEPT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -177,7 +179,7 @@ impl Admin {
             if left == 0 && !is_needed_as_witness(&status, node) {
                 let Some(other) = self.first_uninformed(&status) else {
                     cluster_ports::await_closed(&status, node);
-                    self.await_archive(&status);
+                    self.await_archive(node, &status)?;
                     return Ok(held.count());
                 };
                 if emptied_at.get_or_insert_with(Instant::now).elapsed() > DRAIN_TIMEOUT {
@@ -199,16 +201,29 @@ impl Admin {
     }
 
     /// A copy that has moved begins with a snapshot, so only the old one may have the last seconds of
-    /// its log. This waits until the archive has all that is committed, unless that falls behind.
-    fn await_archive(&self, status: &ClusterStatus) {
-        let Some(ArchiveStatus { cut: Some((_, time)), lag, .. }) = status.archive else { return };
-        let now = WallTime(time.0 + lag.as_millis() as u64);
-        let is_coming =
-            |it: ArchiveStatus| it.problem.is_none() && it.cut.is_some_and(|it| it.1 <= now);
-        let give_up_at = Instant::now() + DRAIN_TIMEOUT;
-        while Instant::now() < give_up_at
-            && self.status().is_ok_and(|it| it.archive.is_some_and(is_coming))
-        {
+    /// its log. This waits until the archive has all that is committed, for as long as that gains cuts.
+    fn await_archive(&self, node: NodeId, status: &ClusterStatus) -> Result<(), AdminError> {
+        let Some(ArchiveStatus { cut: Some((mut number, time)), lag, .. }) = status.archive else {
+            return Ok(());
+        };
+        let (now, mut grown_at) = (WallTime(time.0 + lag.as_millis() as u64), Instant::now());
+        loop {
+            let Some(archive) = self.ask(&OperatorToCoordinator::GetStatus, DRAIN_TIMEOUT)?.archive
+            else {
+                return Ok(());
+            };
+            match archive.cut {
+                Some((_, time)) if time > now => return Ok(()),
+                Some((later, _)) if later != number => (number, grown_at) = (later, Instant::now()),
+                _ if grown_at.elapsed() > ARCHIVE_TIMEOUT => {
+                    let why = archive.problem.unwrap_or("it gains no cut".into());
+                    return Err(AdminError::StillNeeded(
+                        node,
+                        format!("the archive may need its files, so mend that ({why})"),
+                    ));
+                }
+                _ => {}
+            }
             thread::sleep(DRAIN_POLL);
         }
     }

@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use serde_json::{Value, json};
 use tidemark_archive::Timestamp;
 use tidemark_dpr::{NodeId, ShardId};
+use tidemark_proto::problems::CLOSED_AS_STANDBY;
 use tidemark_proto::{
     ArchiveStatus, ChainCounts, CloseCall, ClusterStatus, Mirroring, ShardStatus, WorkerId,
     WorkerMemory, Zone,
@@ -121,8 +122,10 @@ impl Report {
 
     /// What a start, a restart or an upgrade waits for. A full worker puts no data at risk, and
     /// those may be how its limit is raised. Likewise they may be how nodes come to have the same users.
+    /// Nor is it a fault to be a standby.
     pub fn is_healthy_but_for_memory(&self) -> bool {
-        self.status.is_some() && self.lesser_problems == self.problems.len()
+        let faults = self.problems.iter().filter(|it| !it.ends_with(CLOSED_AS_STANDBY));
+        self.status.is_some() && self.lesser_problems == faults.count()
     }
 
     pub fn shards(&self) -> &[ShardStatus] {

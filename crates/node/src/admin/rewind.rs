@@ -162,6 +162,10 @@ impl Plan {
         Ok(Plan { kept, seen, seen_at, unchecked, lost, nodes, rewind, store })
     }
 
+    pub fn stays_closed(&self) -> bool {
+        self.rewind.stays_closed()
+    }
+
     pub fn carry_out(mut self) -> Result<(), RewindError> {
         let now = Clock::new().now().wall;
         // A lost shard's disk may be put back before the cluster starts.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use tidemark_command::catalog::Catalog;
 use tidemark_command::reply::Malformed;
 use tidemark_command::{Command, Reply, encode_command};
@@ -13,7 +14,7 @@ use tidemark_store::{Changes, Store};
 
 use super::target::{Stop, Target};
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Code {
     scripts: BTreeSet<Vec<u8>>,
     functions: Vec<u8>,
@@ -25,6 +26,12 @@ impl Code {
         let mut code = Code::default();
         shards.iter().try_for_each(|&shard| code.add(|words| target.call(shard, words)))?;
         Ok(code)
+    }
+
+    /// What a source's shards have.
+    pub fn in_stores(stores: &mut [Store]) -> Result<Code, Stop> {
+        let mut code = Code::default();
+        stores.iter_mut().try_for_each(|store| code.add_from(store)).map(|()| code)
     }
 
     /// Adds what one of a backup's shards has.

@@ -43,7 +43,12 @@ pub(super) fn send_cut(
             sent.map_err(BackupError::partial)?;
         }
         let mut outcomes = threads.into_iter().map(|it| it.join().expect("it does not panic"));
-        let is_whole = outcomes.try_fold(true, |all, one| one.map(|it| all && it));
+        let is_whole = outcomes.try_fold(true, |all, one| {
+            one.map(|(is_whole, has_new_code)| {
+                loaded.has_new_code |= has_new_code;
+                all && is_whole
+            })
+        });
         target.flush().and_then(|()| target.commit()).map_err(BackupError::partial)?;
         is_whole.map_err(BackupError::partial)
     })
@@ -60,7 +65,8 @@ struct Group<'a> {
 }
 
 impl Group<'_> {
-    fn divide(self, blocks: &Blocks) -> Result<bool, ArchiveError> {
+    /// Says whether the effects are all that changed, and whether some code did.
+    fn divide(self, blocks: &Blocks) -> Result<(bool, bool), ArchiveError> {
         let Group { first, chains, code, old_shards, shards, sender } = self;
         // One for each new shard, and the last for code.
         let (mut parts, mut unsent_bytes, mut is_whole) = (vec![Vec::new(); shards + 1], 0, true);
@@ -72,6 +78,7 @@ impl Group<'_> {
                 let _ = sender.send((shard, std::mem::take(part)));
             }
         };
+        let mut has_new_code = false;
         blocks.read(first..first + chains.len(), |old, block| {
             let part_of = |database: Database, key: Option<&[u8]>| match (database.slot(), key) {
                 _ if database == Database::SCRIPTS => Some(shards),
@@ -86,6 +93,7 @@ impl Group<'_> {
             };
             let (chains, code) = (&mut chains[old.index() - first], &mut code[old.index() - first]);
             apply(block, chains, |effects| divide_effects(effects, &mut parts, part_of))?;
+            has_new_code |= !parts[shards].is_empty();
             code.apply(&std::mem::take(&mut parts[shards])).map_err(|error| error.to_string())?;
             while code.take_garbage().is_some() {}
             // Not after each block, since both shards and blocks may be thousands.
@@ -98,6 +106,6 @@ impl Group<'_> {
         })?;
         send(&mut parts, 1);
         chains.iter_mut().for_each(keep_only_chains);
-        Ok(is_whole)
+        Ok((is_whole, has_new_code))
     }
 }

@@ -19,6 +19,8 @@ mod code;
 mod dividing;
 mod files;
 mod net;
+mod notes;
+mod promote;
 mod remote;
 mod restore;
 mod shards;
@@ -31,14 +33,15 @@ mod target;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use tidemark_archive::{ArchiveError, Url};
+use tidemark_archive::{ArchiveError, CutLabel, Url};
 use tidemark_dpr::ShardId;
 
 pub use self::files::Manifest;
+pub use self::promote::{Standby, open_without_archive};
 pub use self::restore::restore;
 pub use self::shards::{lost_shards, restore_shards, share_code, start_empty};
 pub use self::source::Source;
-pub use self::standby::{Progress, Standby, follow};
+pub use self::standby::{Progress, follow};
 pub use self::switchover::{switch_over, undo_switchover};
 pub use self::take::{take, take_to};
 
@@ -64,9 +67,33 @@ pub enum BackupError {
     UnknownArchive,
     #[error(
         "nothing was promoted, since the last cut cannot be loaded: {0}. To open the standby as of an \
-         earlier time, run `tidemark restore URL --at TIME`"
+         earlier time, run `tidemark restore URL --at TIME`, or `tidemark promote --archive-is-lost` to keep what it has"
     )]
     NotPromoted(String),
+    #[error(
+        "nothing was promoted, since the old cluster still adds cuts, the last at {0}. Promoting would close it \
+         for good, and lose the last seconds that it confirms. Run `tidemark switchover`, which loses \
+         nothing, or stop it first, or give --yes"
+    )]
+    SourceServes(CutLabel),
+    #[error(
+        "nothing was promoted: {0}. If the archive is gone with its source, `tidemark promote --archive-is-lost` opens the standby with what it has"
+    )]
+    ArchiveAway(ArchiveError),
+    #[error(
+        "nothing was promoted, since the standby's follower still reads the archive; run `tidemark promote` beside that"
+    )]
+    StillFollowing,
+    #[error(
+        "nothing was promoted, since the standby has only part of a cut, so a credit may lack its debit \
+         and keys may be missing. If the archive will never be back, add --torn to open it as it is"
+    )]
+    Torn,
+    #[error(
+        "this standby was opened without its archive, and follows it no more. To close the old cluster, \
+         run `tidemark promote {0} --yes`"
+    )]
+    OpenWithoutMark(Url),
     #[error("the standby follows another cluster's archive")]
     OtherArchive,
     #[error(
@@ -86,6 +113,11 @@ pub enum BackupError {
         "the switchover stopped, and the old cluster may be closed: {0}. Run it again, or with --undo"
     )]
     SwitchoverStopped(String),
+    #[error(
+        "the cluster stays closed, since its archive cannot show that no standby is promoted: {0}. Mend \
+         that, or make sure yourself and add --archive-is-lost"
+    )]
+    NotUndone(ArchiveError),
     #[error(
         "a standby has been promoted, so this cluster stays closed; run the switchover again if that is not open"
     )]

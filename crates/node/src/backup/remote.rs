@@ -4,7 +4,6 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use bytes::Bytes;
 use tempfile::TempDir;
 use tidemark_archive::{Bucket, Listed};
 use tidemark_dpr::ShardId;
@@ -32,15 +31,20 @@ pub(super) fn upload(
     bucket: &Bucket,
     mut progress: impl FnMut(usize, usize),
 ) -> Result<(), BackupError> {
-    if !bucket.put_new(&shard_name(ShardId(0)), Bytes::new())? {
+    let claim = rand::random::<u128>().to_string();
+    if !bucket.put_new(&shard_name(ShardId(0)), claim.into())? {
         return Err(BackupError::DirectoryInUse(bucket.place("").into()));
     }
-    let names = ShardId::all(manifest.shards.len()).map(shard_name).chain([MANIFEST.into()]);
-    for (done, name) in names.enumerate() {
+    let names = || ShardId::all(manifest.shards.len()).map(shard_name).chain([MANIFEST.into()]);
+    let uploaded = names().enumerate().try_for_each(|(done, name)| {
         progress(done, manifest.shards.len());
-        bucket.upload(&dir.join(&name), &name)?;
+        bucket.upload(&dir.join(&name), &name)
+    });
+    if uploaded.is_err() {
+        // So that the URL can be used again. If this fails too, the next backup says what is there.
+        let _ = bucket.clone().reporting_failures().delete(names());
     }
-    Ok(())
+    Ok(uploaded?)
 }
 
 /// Fetches a backup's `files`, and verifies them.
@@ -53,6 +57,9 @@ pub(super) fn download(
         return Err(BackupError::Unfinished(bucket.place("").into()));
     }
     let dir = temporary_directory()?;
+    let files = Vec::from_iter(
+        files.iter().filter(|it| it.name == MANIFEST || it.name.starts_with("shard-")),
+    );
     for (done, file) in files.iter().enumerate() {
         progress(done, files.len() - 1);
         bucket.download(file, &dir.path().join(&file.name))?;

@@ -22,7 +22,8 @@ pub fn restore(
     source: &Source,
     mut progress: impl FnMut(usize, usize),
 ) -> Result<usize, BackupError> {
-    let (mut target, was_open) = close_and_empty(cluster)?;
+    let (mut target, was_open) =
+        close_and_empty(cluster, RestoreId::of_all_shards(rand::random()), None)?;
     let loaded = Loaded::from(source, &mut target, |_, done| {
         progress(done, source.shards());
         Ok(())
@@ -38,8 +39,12 @@ pub fn restore(
     target.finish().map(|()| loaded.keys)
 }
 
-/// Also says whether the cluster was open.
-pub(super) fn close_and_empty(cluster: &Cluster) -> Result<(Target, bool), BackupError> {
+/// Also says whether the cluster was open. A shard gets the `kept` effects whenever it is emptied.
+pub(super) fn close_and_empty(
+    cluster: &Cluster,
+    id: RestoreId,
+    kept: Option<(ShardId, Vec<u8>)>,
+) -> Result<(Target, bool), BackupError> {
     let lost = super::shards::status(cluster).map_or(Vec::new(), |it| super::lost_shards(&it));
     if !lost.is_empty() {
         return Err(BackupError::Lost(crate::admin::runs(&lost)));
@@ -55,7 +60,8 @@ pub(super) fn close_and_empty(cluster: &Cluster) -> Result<(Target, bool), Backu
     }
     let was_open = visitor.restore().is_none();
     drop(visitor);
-    let mut target = Target::connect(cluster, Some(RestoreId(rand::random())))?;
+    let mut target = Target::connect(cluster, Some(id))?;
+    target.kept = kept;
     match target.claim().map_err(BackupError::partial)? {
         true => Ok((target, was_open)),
         false => Err(BackupError::ClusterInUse),
@@ -68,6 +74,8 @@ pub(super) struct Loaded {
     pub chains: Vec<Receipts>,
     /// Each has only its shard's scripts and functions.
     pub code: Vec<Store>,
+    /// Whether that has changed since a standby last saved it.
+    pub has_new_code: bool,
     keys: usize,
 }
 
@@ -78,7 +86,7 @@ impl Loaded {
         target: &mut Target,
         mut after_each: impl FnMut(&mut Target, usize) -> Result<(), Stop>,
     ) -> Result<Loaded, BackupError> {
-        let mut loaded = Loaded::default();
+        let mut loaded = Loaded { has_new_code: true, ..Loaded::default() };
         source.load_each(ShardId::all(source.shards()), |store, mut receipts| {
             keep_only_chains(&mut receipts);
             loaded.chains.push(receipts);
@@ -91,9 +99,7 @@ impl Loaded {
 
     /// Gives the cluster its scripts and functions, and ends the unfinished chains.
     pub fn complete(&mut self, target: &mut Target) -> Result<(), Stop> {
-        let mut code = Code::default();
-        self.code.iter_mut().try_for_each(|store| code.add_from(store))?;
-        code.restore(target)?;
+        Code::in_stores(&mut self.code)?.restore(target)?;
         super::chains::settle(&self.chains, target)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
-use tidemark_archive::{Bucket, Index, Listed, Moment, Timestamp, Url};
+use tidemark_archive::{Bucket, Index, Listed, Moment, NEXT_CUT_WITHIN, Timestamp, Url};
 use tidemark_dpr::{Receipts, ShardId, WallTime};
 use tidemark_store::{Loader, Store, check_effects};
 use tidemark_worker::payload::apply;
@@ -36,6 +36,7 @@ impl Source {
     ) -> Result<Source, BackupError> {
         let index = Index::new(Bucket::open(url)?);
         if index.last()?.is_some() {
+            at.map_or(Ok(()), |at| index.await_time(at, NEXT_CUT_WITHIN))?;
             return Ok(Source::Archive(Moment::find(&index, at)?));
         }
         let files = index.bucket().list("")?;

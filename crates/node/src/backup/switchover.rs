@@ -15,7 +15,7 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use tidemark_archive::{Body, Bucket, CutLabel, Index, Url};
+use tidemark_archive::{ArchiveError, Body, Bucket, CutLabel, Index, Url};
 use tidemark_proto::{RestoreId, RestoreStep};
 
 use super::shards::status;
@@ -55,6 +55,12 @@ pub fn switch_over(
                 require_small_lag(old, &mut standby)?;
             }
         }
+        let is_writable = index.end().and_then(|end| index.require_appends(end.number));
+        let closes_nothing =
+            |why| BackupError::TooEarlyToSwitch(format!("the mark could not be written: {why}"));
+        is_writable.map_err(|why| {
+            if visitor.restore().is_some() { stopped(why) } else { closes_nothing(why) }
+        })?;
         say("closing the old cluster");
         let mut target = Target::connect(old, Some(id))?;
         let progress = close(&mut target).map_err(stopped)?;
@@ -69,7 +75,11 @@ pub fn switch_over(
         say(&format!("restoring {done}/{shards} shards"))
     }) {
         Err(BackupError::NotPromoted(why)) => Err(BackupError::SwitchoverStopped(why)),
-        other => other,
+        Err(
+            error @ (BackupError::SwitchoverStopped(_)
+            | BackupError::Archive(ArchiveError::PromotedOther)),
+        ) => Err(error),
+        other => other.map_err(stopped),
     }
 }
 
@@ -85,14 +95,18 @@ pub fn undo_switchover(old: &Cluster, is_lost: bool) -> Result<bool, BackupError
     }
     let index = match own_index(old, &mut visitor) {
         Err(BackupError::NotItsArchive | BackupError::Archive(_)) if is_lost => None,
+        Err(BackupError::Archive(error)) => return Err(BackupError::NotUndone(error)),
         other => Some(other?),
     };
     let mut target = Target::connect(old, Some(RestoreId::of_switchover(rand::random())))?;
     target.step(RestoreStep::Close).map_err(stopped)?;
     if let Some(index) = index {
         require_recorded(&mut target, index.bucket().url())?;
-        if !index.fence()? {
-            return Err(BackupError::Promoted);
+        match index.fence() {
+            Ok(true) => {}
+            Ok(false) => return Err(BackupError::Promoted),
+            Err(_) if is_lost => {}
+            Err(error) => return Err(BackupError::NotUndone(error)),
         }
     }
     target.step(RestoreStep::Open).map(|()| true).map_err(stopped)

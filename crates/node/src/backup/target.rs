@@ -37,6 +37,8 @@ pub(super) enum Stop {
     Replaced,
     #[error("the cluster has gone back, and lost some of what was written")]
     WentBack,
+    #[error("what its follower has saved in the standby cannot be read")]
+    Notes,
     #[error("shard {0} answered {1}")]
     Refused(ShardId, String),
     #[error("the backup lacks the receipts of chain {1} of shard {0}")]
@@ -57,6 +59,8 @@ struct Lane {
     /// The next batch.
     queued: Vec<u8>,
     in_flight: Option<Batch>,
+    /// To a command that every shard was sent.
+    answer: Option<Answer>,
 }
 
 struct Batch {
@@ -77,6 +81,8 @@ pub(super) struct Target {
     lanes: Vec<Lane>,
     /// Where the cluster had got to at the last commit. The lanes' sessions do not outlast one.
     committed: Option<Point>,
+    /// Effects that a shard gets again as soon as it has been emptied.
+    pub kept: Option<(ShardId, Vec<u8>)>,
 }
 
 fn new_session() -> Session {
@@ -95,9 +101,28 @@ impl Target {
             return Err(BackupError::OtherCluster);
         }
         let shards = view.settings.shards;
-        let lane = |_| Lane { session: new_session(), queued: Vec::new(), in_flight: None };
+        // A cluster that has just started opens in a moment, unless its archive is away.
+        let give_up_at = reactor.now().time + CONNECT_TIMEOUT;
+        let is_starting = |view: &View| view.closed_by().is_some_and(RestoreId::awaits_archive);
+        while reactor.core().view().is_some_and(is_starting) {
+            if reactor.now().time >= give_up_at {
+                return Err(BackupError::NotServing("it has yet to read its archive".into()));
+            }
+            reactor.turn(Some(ASK_AGAIN_AFTER))?;
+        }
+        let lane =
+            |_| Lane { session: new_session(), queued: Vec::new(), in_flight: None, answer: None };
         let (admin, lanes) = (Admin::new(cluster), (0..shards).map(lane).collect());
-        Ok(Target { reactor, admin, id, session: new_session(), shards, lanes, committed: None })
+        Ok(Target {
+            reactor,
+            admin,
+            id,
+            session: new_session(),
+            shards,
+            lanes,
+            committed: None,
+            kept: None,
+        })
     }
 
     pub fn view(&mut self) -> &View {
@@ -120,6 +145,12 @@ impl Target {
         self.commit()?;
         self.step(if is_empty { RestoreStep::Fill } else { RestoreStep::Open })?;
         Ok(is_empty)
+    }
+
+    /// Tells the leader that the restore is at work. A sign that is lost shows only in the status.
+    pub fn give_sign_of_work(&self) {
+        let (admin, id) = (self.admin.clone(), self.id());
+        std::thread::spawn(move || admin.restore(id, RestoreStep::Fill));
     }
 
     /// Commits what was written, and opens the cluster.
@@ -184,9 +215,19 @@ impl Target {
     }
 
     pub fn on_every_shard(&mut self, words: &[&[u8]]) -> Result<Vec<Answer>, Stop> {
-        let mut commands = Vec::new();
+        let (mut commands, shards) = (Vec::new(), self.shards);
         encode_command(&mut commands, words);
-        ShardId::all(self.shards).map(|shard| self.run(shard, &commands)).collect()
+        self.flush()?;
+        for shard in ShardId::all(self.shards) {
+            self.submit(self.lanes[shard.index()].session.clone(), shard, &commands, Some(shard));
+        }
+        let answer = |lane: usize| loop {
+            match self.lanes[lane].answer.take() {
+                Some(answer) => return Ok(answer),
+                None => self.next_answer()?,
+            };
+        };
+        (0..shards).map(answer).collect()
     }
 
     /// Deletes the keys of these shards. If they are all, the scripts go too, and the functions are to be replaced.
@@ -194,7 +235,14 @@ impl Target {
         if shards.len() == self.shards {
             self.on_every_shard(&[b"SCRIPT", b"FLUSH"])?;
         }
-        shards.iter().try_for_each(|&shard| self.call(shard, &[b"FLUSHALL"]).map(drop))
+        for &shard in shards {
+            self.call(shard, &[b"FLUSHALL"])?;
+            if let Some((_, mut effects)) = self.kept.clone().filter(|it| it.0 == shard) {
+                self.write_effects(shard, &mut effects)?;
+                self.flush()?;
+            }
+        }
+        Ok(())
     }
 
     pub fn id(&self) -> RestoreId {
@@ -363,7 +411,7 @@ impl Target {
         }
     }
 
-    /// Waits for any request, and gives its answer unless it was a piece's.
+    /// Waits for any request, and gives its answer unless it was a lane's.
     fn next_answer(&mut self) -> Result<Option<(Session, Answer)>, Stop> {
         loop {
             if self.restore().map(|restore| restore.id) != self.id {
@@ -375,6 +423,10 @@ impl Target {
             {
                 let Some(shard) = tag else { return Ok(Some((session, result?))) };
                 self.lanes[shard.index()].session = session;
+                if self.lanes[shard.index()].in_flight.is_none() {
+                    self.lanes[shard.index()].answer = Some(result?);
+                    return Ok(None);
+                }
                 return self.piece_answered(shard, &result?).map(|()| None);
             }
             self.reactor.turn(None)?;

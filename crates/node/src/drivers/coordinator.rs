@@ -67,6 +67,10 @@ pub fn run(
     while !coordinator.has_stopped(clock.now()) {
         let now = clock.now();
         watchdog.tick(now.time, || Condition::Ordinary);
+        match &mut archive {
+            Some(archive) => archive.begin_turn(now, &mut coordinator),
+            None => coordinator.stop_awaiting_archive(),
+        }
         for event in events.drain(..) {
             if !archive.as_mut().is_some_and(|it| it.handle_event(now, &event, &mut coordinator)) {
                 coordinator.handle_event(now, event);

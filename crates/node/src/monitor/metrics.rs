@@ -66,6 +66,8 @@ fn cluster(registry: &mut Registry, status: &ClusterStatus, is_healthy: bool) {
         let lag = ConstGauge::new(archive.lag.as_secs_f64());
         registry.register("archive_lag_seconds", "The age of the archive's newest cut", lag);
     }
+    let stall = ConstGauge::new(status.standby_stall.unwrap_or_default().as_secs_f64());
+    registry.register("standby_stall_seconds", "How long a standby has got no cut", stall);
     let down = status.workers.iter().filter(|worker| !worker.is_up);
     let down = down.filter(|down| !status.draining.contains(&down.worker.node)).count();
     registry.register(

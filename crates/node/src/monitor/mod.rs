@@ -166,7 +166,8 @@ impl Monitor {
         let (code, kind, body): (_, _, String) = match request.uri().path() {
             "/live" => verdict(self.processes().iter().all(|p| p.state == State::Running)),
             "/ready" => {
-                verdict(self.health().is_ok_and(|it| is_ready(self.node, &self.processes(), &it)))
+                let open = self.health().ok().filter(|it| !it.is_closed);
+                verdict(open.is_some_and(|it| is_ready(self.node, &self.processes(), &it)))
             }
             "/health" => verdict(self.report(&self.config(), self.health()).is_healthy()),
             _ if clearance == Clearance::Probes => {

@@ -30,6 +30,7 @@ use super::{
     Cluster, LogForwarder, NodeError, OnCrash, Process, ProcessList, Role, State, announce, monitor,
 };
 use crate::access::Access;
+use crate::drivers::archive::FINISH_WITHIN;
 use crate::membership::spawn_heartbeats;
 use crate::restart_orders::{Relauncher, RestartOrders};
 use crate::watchdog::Watchdog;
@@ -39,15 +40,16 @@ const MAX_QUEUED_SIGNALS: usize = 16;
 /// up on it by then, so this costs no rollback of its own. One that has the only copy of a shard is only resumed.
 const GRACES_FOR_A_HUNG_WORKER: u32 = 17;
 
-/// Gateways go first, since the replies that they owe need workers; coordinators last, since the
-/// workers' last versions need one to commit. Each kind has this long before it is killed, and a second
+/// Gateways go first, since the replies that they owe need workers; coordinators next, since the
+/// workers' last versions need one to commit; and archivers last, to upload those. Each kind has this long before it is killed, and a second
 /// signal counts only after that. A gateway is spared for its own timeout. A worker or a coordinator
 /// may be waiting for disks that are at work, so it is spared while its event loop turns. A dead
 /// worker that is owed a last successor is waited for while freeing it makes progress.
-const STOP_ORDER: [(&str, Duration); 3] = [
+const STOP_ORDER: [(&str, Duration); 4] = [
     ("gateway", Duration::from_secs(2)),
     ("worker", Duration::from_secs(6)),
     ("coordinator", Duration::from_secs(4)),
+    ("archiver", FINISH_WITHIN.saturating_add(Duration::from_secs(1))),
 ];
 /// A process that is inside a frozen filesystem outlives even SIGKILL.
 const KILL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -120,9 +122,17 @@ pub fn supervise(
     let outcome = supervisor.run(&is_ready, &orders, &relauncher);
     supervisor.stop(|_| true, outcome.is_ok());
     let list = supervisor.list.clone();
+    let is_unarchived = supervisor
+        .posts
+        .iter()
+        .any(|it| it.process.role == Role::Archiver && it.has_failed_to_stop);
     // This writes out the children's last lines.
     drop(supervisor);
-    if outcome? == Ending::Restart { relauncher.relaunch(&list) } else { Ok(()) }
+    match outcome? {
+        Ending::Restart => relauncher.relaunch(&list),
+        Ending::Stop if is_unarchived => Err(NodeError::Unarchived),
+        Ending::Stop => Ok(()),
+    }
 }
 
 fn pin_event_loops(list: ProcessList) -> std::io::Result<Pinner> {
@@ -288,6 +298,9 @@ impl Supervisor {
                 if !std::mem::replace(&mut has_warned, true) {
                     let what = match is_delivering {
                         true => "a gateway is still answering its clients",
+                        false if left().all(|post| post.process.role == Role::Coordinator) => {
+                            "a coordinator is still committing or archiving the last writes"
+                        }
                         false => "a worker is still saving shards",
                     };
                     tracing::warn!("{what}; signal again to kill it");

@@ -77,6 +77,8 @@ pub struct Post {
     /// Whether the last one to be killed as hung had only been paused.
     was_paused: bool,
     pub last_successor: LastSuccessor,
+    /// Whether it ended with an error of its own after it was told to stop.
+    pub has_failed_to_stop: bool,
     /// Workers that have ended while a debugger held them.
     unreaped: Vec<Child>,
 }
@@ -97,6 +99,7 @@ impl Post {
             tail_failures: 0,
             suspects: None,
             was_paused: false,
+            has_failed_to_stop: false,
             last_successor,
             unreaped,
         }
@@ -172,7 +175,7 @@ impl Post {
     }
 
     pub fn start(&mut self, cluster: &Cluster, access: &Publisher, log_forwarder: &LogForwarder) {
-        self.process.incarnation = Incarnation(rand::random());
+        (self.process.incarnation, self.has_failed_to_stop) = (Incarnation(rand::random()), false);
         let last_exit = self.process.last_exit.as_deref().unwrap_or_default();
         let orders = child::Orders {
             supervisor: std::process::id(),
@@ -251,6 +254,7 @@ impl Post {
         if self.last_successor == LastSuccessor::Allowed && !status.success() {
             self.last_successor = LastSuccessor::Starting;
         } else if self.start_at.is_none() {
+            self.has_failed_to_stop = status.code().is_some_and(|code| code != 0);
             return;
         }
         watchdog.iter_mut().for_each(|watchdog| _ = watchdog.listen());

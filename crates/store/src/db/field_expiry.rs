@@ -54,7 +54,10 @@ impl Db<'_> {
             return;
         };
         let is_expired = |name: &&[u8]| fields.deadline(name).is_some_and(|at| at <= self.now_ms);
-        let names: Vec<_> = names.filter(is_expired).collect();
+        let mut names: Vec<_> = names.filter(is_expired).collect();
+        // Each is logged as a removal.
+        names.sort_unstable();
+        names.dedup();
         _ = self.remove_fields(key, &names);
     }
 

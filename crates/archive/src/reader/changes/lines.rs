@@ -11,6 +11,9 @@ use tidemark_store::Edit;
 
 use crate::{CutLabel, Timestamp};
 
+/// One rename gives a line for each member of its value.
+const MAX_UNSENT_BYTES: usize = 1 << 20;
+
 pub(super) struct Lines<W> {
     out: W,
     pattern: Option<Vec<u8>>,
@@ -18,11 +21,23 @@ pub(super) struct Lines<W> {
     /// `{"cut":…,"time":…`
     opening: String,
     unsent: Vec<u8>,
+    /// Of a write in the middle of a block. The next [`send`](Self::send) gives it.
+    failure: Option<io::Error>,
+    /// The keys of the last two lines, if only deletions have followed theirs.
+    deleted: [Option<(Database, Vec<u8>)>; 2],
 }
 
 impl<W: Write> Lines<W> {
     pub fn new(out: W, pattern: Option<Vec<u8>>) -> Self {
-        Lines { out, pattern, shards: 0, opening: String::new(), unsent: Vec::new() }
+        Lines {
+            out,
+            pattern,
+            shards: 0,
+            opening: String::new(),
+            unsent: Vec::new(),
+            failure: None,
+            deleted: [None, None],
+        }
     }
 
     pub fn is_wanted(&self, key: &[u8]) -> bool {
@@ -31,12 +46,23 @@ impl<W: Write> Lines<W> {
 
     pub fn begin_cut(&mut self, CutLabel { number, time }: CutLabel, shards: usize) {
         self.opening = format!(r#"{{"cut":{number},"time":"{}""#, Timestamp(time));
-        self.shards = shards;
+        (self.shards, self.deleted) = (shards, [None, None]);
     }
 
     pub fn add(&mut self, shard: ShardId, database: Database, key: &[u8], edit: Edit) {
         if database.is_internal() || !(matches!(edit, Edit::Flush) || self.is_wanted(key)) {
             return;
+        }
+        if self.unsent.len() > MAX_UNSENT_BYTES {
+            self.failure = self.send().err();
+        }
+        // A small value that is renamed over another is logged whole, which is a deletion too.
+        if !matches!(edit, Edit::Delete) {
+            self.deleted = [None, None];
+        } else if self.deleted.iter().flatten().any(|it| it.0 == database && it.1 == key) {
+            return;
+        } else {
+            self.deleted = [self.deleted[1].take(), Some((database, key.to_vec()))];
         }
         let mut score = Vec::new();
         let (op, field, value, deadline) = match edit {
@@ -81,7 +107,9 @@ impl<W: Write> Lines<W> {
     }
 
     pub fn send(&mut self) -> io::Result<()> {
-        self.out.write_all(&self.unsent).map(|()| self.unsent.clear())
+        let sent = self.failure.take().map_or_else(|| self.out.write_all(&self.unsent), Err);
+        self.unsent.clear();
+        sent
     }
 
     pub fn end_cut(&mut self) -> io::Result<()> {

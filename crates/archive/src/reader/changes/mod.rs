@@ -42,6 +42,8 @@ pub struct Query {
     pub pattern: Option<Vec<u8>>,
     /// Whether to wait for more at the end.
     pub follows: bool,
+    /// If it does not follow, how long it waits for each entry of an index that has yet to reach `to`.
+    pub patience: Duration,
 }
 
 /// `out` is flushed after each cut. `progress` hears how many entries are done, and of how many.
@@ -54,7 +56,18 @@ pub fn write(
     while query.follows && !has_reached(index, query.start)? {
         std::thread::sleep(POLL);
     }
+    let is_whole = match query
+        .to
+        .map(|to| index.await_time(to, if query.follows { Duration::ZERO } else { query.patience }))
+    {
+        Some(Err(ArchiveError::TooNew { .. })) if query.follows => false,
+        reached => reached.transpose()?.is_some(),
+    };
     let numbers = index.numbers()?;
+    // Times may go back, so the span ends at a number if the index has all of it.
+    let last =
+        query.to.filter(|_| is_whole).map(|to| index.last_cut_by(to, &numbers)).transpose()?;
+    let last = last.map(|it| it.map_or(0, |it| it.number));
     let base = find_base(index, query.start, &numbers)?;
     let first = base.as_ref().map_or(1, |it| it.number + 1);
     let lines = Lines::new(out, query.pattern.clone());
@@ -64,9 +77,14 @@ pub fn write(
     for entry in index.read(first..numbers.end).chain(later) {
         let entry = entry?;
         let is_wanted = |time| query.to.is_none_or(|to| time <= to);
+        let is_within = last.map(|last| entry.number <= last);
         match (&entry.body, &feed.base) {
-            (Body::Cut(cut), _) if is_wanted(entry.time) => feed.write_cut(&entry, cut)?,
-            (Body::Gap { why }, Some(base)) if is_wanted(WallTime(base.time.0 + 1)) => {
+            (Body::Cut(cut), _) if is_within.unwrap_or(is_wanted(entry.time)) => {
+                feed.write_cut(&entry, cut)?
+            }
+            (Body::Gap { why }, Some(base))
+                if is_within == Some(true) || is_wanted(WallTime(base.time.0 + 1)) =>
+            {
                 return Err(index.gap(base, why.clone(), numbers.end.max(entry.number + 2))?);
             }
             (Body::Promoted { .. }, _) if query.follows => return Err(ArchiveError::Promoted),
@@ -92,7 +110,8 @@ fn has_reached(index: &Index, start: Start) -> Result<bool> {
 fn find_base(index: &Index, start: Start, numbers: &Range<u64>) -> Result<Option<Entry>> {
     let base = match start {
         Start::Oldest | Start::After(0) => None,
-        Start::From(time) => index.last_cut_where(numbers, |it| it.time < time)?,
+        Start::From(WallTime(0)) => None,
+        Start::From(time) => index.last_cut_by(WallTime(time.0 - 1), numbers)?,
         Start::After(number) if number < numbers.start => return Err(index.too_old(numbers)?),
         Start::After(number) => {
             let found = numbers.contains(&number).then(|| index.require(number)).transpose()?;

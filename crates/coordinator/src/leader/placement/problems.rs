@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidemark_dpr::{NodeId, ShardId, Time};
+use tidemark_proto::problems::CLOSED_AS_STANDBY;
 use tidemark_proto::{CopyState, CopyStatus, Phase, RestoreId, Risk, ShardState, Stage};
 
 use super::ailing::Ailments;
@@ -21,6 +22,8 @@ pub const NOTABLE_LAG_BYTES: u64 = 16 << 20;
 const UNFINISHED_RESTORE: &str =
     "closed to clients until a restore finishes; if none is running, run `tidemark restore` again";
 const SWITCHING_OVER: &str = "closed to clients for a switchover; if none is running, run `tidemark switchover` again, or with --undo";
+const AWAITS_ARCHIVE: &str =
+    "closed to clients until the archive shows that no standby has taken this cluster's place";
 const REPLACED: &str = "closed to clients for good, since a standby has taken this cluster's place";
 
 pub struct Problems<'a> {
@@ -88,7 +91,11 @@ impl Problems<'_> {
             _ => return Some(format!("loading on node {}", placement.owner)),
         };
         if let Some(restore) = &self.cx.announced.restore {
+            let advice = format!(". {}", Risk::NoArchive.advice());
             let (why, flag) = match restore.id {
+                RestoreId::STARTED => (AWAITS_ARCHIVE, &advice[..]),
+                RestoreId::RESUMED => (AWAITS_ARCHIVE, ""),
+                id if id.is_of_standby() => (CLOSED_AS_STANDBY, ""),
                 RestoreId::REPLACED => (REPLACED, ""),
                 id if id.is_of_switchover() => (SWITCHING_OVER, ""),
                 id if id.is_of_some_shards() => (UNFINISHED_RESTORE, ", with the same --shards"),

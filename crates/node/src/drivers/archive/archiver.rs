@@ -1,23 +1,34 @@
 //! The archiver as a process: a thread that polls the coordinators and deletes the files that are
-//! released, and one for each kind of order. It listens on no port, and keeps nothing.
+//! released, and one for each kind of order. It listens on no port, and keeps only one number.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fs::OpenOptions;
+use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use mio::Waker;
-use tidemark_archive::writer::{Activity, Order, Releases, Task, ToIndexer, ToUploader, Uploader};
+use tidemark_archive::writer::{
+    Activity, Backlog, Order, Releases, Task, ToIndexer, ToUploader, Uploader,
+};
 use tidemark_archive::{Bucket, Url};
 use tidemark_dpr::NodeId;
 use tidemark_log::{UNARCHIVED_DIR, Volume, unarchived_shard};
-use tidemark_proto::{Event, Frames, Link, Links, NameDigest, Trust};
+use tidemark_proto::{ArchiveId, Event, Frames, Link, Links, NameDigest, Trust};
+use tidemark_runtime::signals::StopSignal;
 use tidemark_runtime::{Hub, Security};
 
+use super::stopping::{Stopping, Verdict};
+use super::unarchived::holds_needed_room;
 use super::{POLL_EVERY, SILENCE};
 use crate::data_dir::DataDir;
+
+const STOPPING_POLL_EVERY: Duration = Duration::from_millis(50);
+/// In the node's directory: an archive's id, and the highest number that its index has had.
+const USED_FILE: &str = "archived";
 
 pub struct ArchiverOptions {
     pub url: Url,
@@ -41,7 +52,8 @@ struct Lane {
     progress: (Option<u64>, Instant),
 }
 
-/// Runs until it is killed. `coordinators` gives their present addresses.
+/// Runs until it is told to stop, and fails if the cluster has then stopped with commits that are not
+/// archived. `coordinators` gives their present addresses.
 pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>) -> io::Result<()> {
     tidemark_runtime::cores::mark_as_background();
     let mut hub = Hub::new(options.source_ip, &options.security, Trust::Peer)?;
@@ -52,10 +64,25 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
     // Each coordinator's link, and when that was made or last heard.
     let mut peers = BTreeMap::<SocketAddr, (Link, Instant)>::new();
     let (mut colleagues, mut poll_at) = (BTreeSet::new(), Instant::now());
+    let (stop, mut stopping) = (StopSignal::watch(hub.waker())?, Stopping::default());
+    let (mut used, mut last_poll, mut backlog) = (read_used(&options.dir), 0, Backlog::default());
     loop {
         let now = Instant::now();
+        if stop.take() {
+            stopping.begin(now, last_poll);
+            poll_at = now;
+        }
         if now >= poll_at {
-            poll_at = now + POLL_EVERY;
+            let is_stopping = stopping.has_begun();
+            poll_at = now + if is_stopping { STOPPING_POLL_EVERY } else { POLL_EVERY };
+            // Nothing else lets go of files while an upload hangs. Its successor is asked again.
+            if (runs.origin.is_some() || snapshots.origin.is_some())
+                && holds_needed_room(&options.dir)
+            {
+                return Err(io::Error::other(
+                    "the disk needs the room of deleted files that it was uploading",
+                ));
+            }
             peers.retain(|_, &mut (link, heard_at)| {
                 if now - heard_at > SILENCE {
                     links.close(link);
@@ -71,8 +98,9 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
                 let shards =
                     BTreeSet::from_iter(names.iter().filter_map(|it| unarchived_shard(it)));
                 let (name, node, number) = (options.name, options.node, releases.begin_poll(names));
-                let poll =
-                    ToIndexer::Poll { name, node, number, unarchived: Vec::from_iter(shards) };
+                let unarchived = Vec::from_iter(shards);
+                let poll = ToIndexer::Poll { name, node, number, unarchived, used, is_stopping };
+                last_poll = number;
                 links.broadcast(peers.values().map(|it| it.0), &poll);
             }
         }
@@ -87,7 +115,19 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
             while let Some(message) = frames.next_message() {
                 match message {
                     ToUploader::Colleagues(all) => colleagues.extend(all),
+                    ToUploader::Ended { is_behind } => stopping.handle_ended(is_behind),
+                    ToUploader::Cut(cut) => backlog.handle_cut(cut),
                     ToUploader::Progress(poll, progress) => {
+                        if let Some(cuts) = backlog.handle_progress(progress) {
+                            links.send(link, &ToIndexer::Backlog(cuts));
+                        }
+                        stopping.handle_progress(Instant::now(), poll, progress);
+                        if used.is_none_or(|(id, number)| {
+                            id != progress.used.0 || number < progress.used.1
+                        }) {
+                            used = Some(progress.used);
+                            write_used(&options.dir, progress.used);
+                        }
                         // Those that are left are released again by the next answer.
                         let released = releases.handle_progress(poll, progress).into_iter();
                         let in_time =
@@ -101,7 +141,38 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
                 }
             }
         }
+        match stopping.poll(Instant::now()) {
+            None => {}
+            Some(Verdict::Archived) => return Ok(()),
+            Some(Verdict::Behind) => {
+                return Err(io::Error::other("the archive lacks the last commits"));
+            }
+            Some(Verdict::Unknown) => {
+                tracing::warn!(
+                    "the archive may lack this node's last commits; keep its disk, and promote no \
+                     standby, until the archive has caught up"
+                );
+                return Ok(());
+            }
+        }
     }
+}
+
+fn read_used(dir: &DataDir) -> Option<(ArchiveId, u64)> {
+    let text = std::fs::read_to_string(dir.root().ok()??.path().join(USED_FILE)).ok()?;
+    let (id, number) = text.trim().split_once(' ')?;
+    Some((ArchiveId(id.parse().ok()?), number.parse().ok()?))
+}
+
+/// Every node has it, so one disk that fails to take it does no harm.
+fn write_used(dir: &DataDir, (id, number): (ArchiveId, u64)) {
+    let Ok(Some(root)) = dir.root() else { return };
+    let file = OpenOptions::new()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(root.path().join(USED_FILE));
+    let _ = file.and_then(|mut it| it.write_all(format!("{:020} {number:020}\n", id.0).as_bytes()));
 }
 
 impl Lane {
@@ -113,7 +184,9 @@ impl Lane {
         thread::Builder::new().name("upload".to_owned()).spawn(move || {
             let mut known = None;
             for order in ordered {
-                let bucket = known.take().map_or_else(|| Bucket::open(&url), Ok);
+                let bucket = known
+                    .take()
+                    .map_or_else(|| Bucket::open(&url).map(Bucket::reporting_failures), Ok);
                 known = bucket.as_ref().ok().cloned();
                 let bucket = bucket.map_err(|error| error.to_string());
                 let result = bucket.and_then(|it| uploader.run(&it, &order));

@@ -1,4 +1,7 @@
-//! Runs the archive's [`Indexer`] in a coordinator's event loop. Two threads wait on the store for it.
+//! Runs the archive's [`Indexer`] in a coordinator's event loop. Three threads wait on the store for it.
+//!
+//! It also keeps the cluster from serving beside a promoted standby. A cluster that starts, or has stood
+//! still, is closed until the index's end has been read, and a mark there closes it for good.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,18 +10,22 @@ use std::time::Duration;
 use std::{io, thread};
 
 use mio::Waker;
-use tidemark_archive::writer::{Indexer, Reply, Request, Sampler, ToIndexer, ToUploader};
+use tidemark_archive::writer::{Indexer, Reply, Request, Sample, Sampler, ToIndexer, ToUploader};
 use tidemark_archive::{Bucket, Index, Url};
-use tidemark_coordinator::Coordinator;
+use tidemark_coordinator::{Coordinator, Leadership, STANDSTILL};
 use tidemark_dpr::{NodeId, Now, Time};
-use tidemark_proto::{Event, Frames, Link, NameDigest, Revision};
+use tidemark_proto::{Event, Frames, Link, NameDigest, RestoreId, Revision};
 use tidemark_runtime::{Clock, Hub};
 
-use super::SILENCE;
+use super::{FINISH_WITHIN, POLL_EVERY, SILENCE};
+use crate::watchdog::{Condition, WatchdogFeeder};
 
 /// The indexer's turn looks at all that it waits for, so it comes no more often than this.
 const TURN_EVERY: Duration = Duration::from_millis(20);
-const FINISH_WITHIN: Duration = Duration::from_secs(2);
+/// How many archivers keep the cuts that wait, for the next leader.
+const BACKLOG_COPIES: usize = 3;
+/// A cluster that has only stood still waits no longer than this for its archive.
+const RESUME_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct IndexingOptions {
@@ -32,6 +39,8 @@ pub struct Indexing {
     /// Each request and reply goes with the term of its leadership.
     index: Sender<(Revision, Request)>,
     expiry: Sender<(Revision, Request)>,
+    /// So that no write that hangs keeps it from seeing a mark.
+    look: Sender<(Revision, Request)>,
     replies: Receiver<(Revision, Reply)>,
     leading: Option<Leading>,
     turn_at: Time,
@@ -44,6 +53,15 @@ struct Leading {
     /// Each archiver's link, and when it last polled.
     archivers: BTreeMap<NodeId, (Link, Time)>,
     problem: Option<String>,
+    /// When its last turn began.
+    turned_at: Now,
+    /// When it began to lead, or last came out of a standstill.
+    resumed_at: Time,
+    /// Until when cuts come sooner, for a node that is stopping.
+    hurry_until: Time,
+    is_finishing: bool,
+    /// To be sent to the archivers that keep the backlog.
+    waiting_cuts: Vec<Sample>,
 }
 
 impl Indexing {
@@ -51,7 +69,29 @@ impl Indexing {
         let (answer, replies) = channel();
         let start = |name| serve_requests(name, options.url.clone(), answer.clone(), waker.clone());
         let (index, expiry) = (start("archive-index")?, start("archive-expiry")?);
-        Ok(Indexing { options, index, expiry, replies, leading: None, turn_at: Time::default() })
+        let look = start("archive-look")?;
+        Ok(Indexing {
+            options,
+            index,
+            expiry,
+            look,
+            replies,
+            leading: None,
+            turn_at: Time::default(),
+        })
+    }
+
+    /// Call it as each turn begins, before the coordinator can grant a lease.
+    pub fn begin_turn(&mut self, now: Now, coordinator: &mut Coordinator) {
+        let Some(leading) = &mut self.leading else { return };
+        let last = std::mem::replace(&mut leading.turned_at, now);
+        // Only the wall clock counts the time for which a machine was suspended.
+        let by_wall = Duration::from_millis(now.wall.0.saturating_sub(last.wall.0));
+        if by_wall.max(now.time - last.time) >= STANDSTILL && !leading.indexer.is_refused() {
+            leading.resumed_at = now.time;
+            leading.indexer.handle_standstill();
+            coordinator.await_archive();
+        }
     }
 
     /// Says whether the event was an archiver's message, and so is not for the coordinator. That
@@ -76,13 +116,20 @@ impl Indexing {
     ) {
         match (message, &mut self.leading) {
             (ToIndexer::Poll { name, .. }, _) if name != self.options.name => {}
-            (ToIndexer::Poll { node, number, unarchived, .. }, Some(leading)) => {
+            (
+                ToIndexer::Poll { node, number, unarchived, used, is_stopping, .. },
+                Some(leading),
+            ) => {
                 let old = leading.archivers.insert(node, (link, now));
                 if let Some((old, _)) = old.filter(|(old, _)| *old != link) {
                     leading.indexer.handle_gone(node);
                     coordinator.close(old);
                 }
-                let progress = leading.indexer.handle_poll(node, unarchived);
+                if is_stopping {
+                    leading.hurry_until = now + POLL_EVERY;
+                }
+                let mut progress = leading.indexer.handle_poll(node, unarchived, used);
+                progress.is_stuck |= leading.problem.is_some();
                 coordinator.links().send(link, &ToUploader::Progress(number, progress));
             }
             (ToIndexer::Poll { .. }, None) => {
@@ -94,7 +141,8 @@ impl Indexing {
                     indexer.handle_done(now, node, order, result);
                 }
             }
-            (ToIndexer::Done(..), None) => {}
+            (ToIndexer::Backlog(cuts), Some(leading)) => leading.indexer.handle_backlog(cuts),
+            (ToIndexer::Done(..) | ToIndexer::Backlog(_), None) => {}
         }
     }
 
@@ -110,17 +158,35 @@ impl Indexing {
                 rand::random(),
                 self.options.url.id(),
                 self.options.keep,
+                leadership.is_copy,
                 now.wall,
             ),
             archivers: BTreeMap::new(),
             problem: None,
+            turned_at: now,
+            resumed_at: now.time,
+            hurry_until: Time::default(),
+            is_finishing: false,
+            waiting_cuts: Vec::new(),
         });
         let Leading { sampler, indexer, archivers, .. } = leading;
-        // One that may have been deposed would list an old cut at a new time.
-        if leadership.is_confirmed
-            && let Some(sample) =
-                sampler.poll(now, cluster, leadership.decided, leadership.positions)
+        let Leadership { decided, positions, .. } = leadership;
+        let waiting_cuts = &mut leading.waiting_cuts;
+        let is_hurried = now.time < leading.hurry_until
+            || (leading.is_finishing && !indexer.has_archived(cluster.point().progress));
+        // One that may have been deposed would list an old cut at a new time. At a stop, witnesses go first.
+        if (leadership.is_confirmed || leading.is_finishing)
+            && let Some(sample) = sampler.poll(
+                now,
+                cluster,
+                decided,
+                positions,
+                is_hurried && indexer.is_nearly_idle(),
+            )
         {
+            if !indexer.is_nearly_idle() && !indexer.is_refused() {
+                waiting_cuts.push(sample.clone());
+            }
             indexer.handle_sample(sample);
         }
         for (_, reply) in self.replies.try_iter().filter(|(of, _)| *of == term) {
@@ -132,12 +198,24 @@ impl Indexing {
         }
         self.turn_at = now.time + TURN_EVERY;
         while let Some(request) = indexer.poll_request(now.time, cluster) {
-            let is_expiry = matches!(request, Request::Expire { .. });
-            let thread = if is_expiry { &self.expiry } else { &self.index };
+            let thread = match request {
+                Request::Expire { .. } => &self.expiry,
+                Request::Look(_) => &self.look,
+                Request::Open { .. } | Request::Append { .. } => &self.index,
+            };
             thread.send((term, request)).expect("its thread lives as long as the process");
         }
         let orders = indexer.poll_orders(now.time, cluster);
         let (status, unrecorded) = (indexer.status(now.wall, cluster), indexer.unrecorded(cluster));
+        let has_waited = indexer.is_stuck() || now.time - leading.resumed_at >= RESUME_WITHIN;
+        // An operator who gives another URL has done with the last.
+        let may_open = indexer.has_read_the_end()
+            || !cluster.archives.contains(&self.options.url.id())
+            || (decided.closed_by() == Some(RestoreId::RESUMED) && has_waited);
+        for cut in waiting_cuts.drain(..) {
+            let keepers = archivers.values().take(BACKLOG_COPIES).map(|it| it.0);
+            coordinator.links().broadcast(keepers, &ToUploader::Cut(cut));
+        }
         for (node, order) in orders {
             coordinator.links().send(archivers[&node].0, &ToUploader::Order(order));
         }
@@ -159,11 +237,13 @@ impl Indexing {
         unrecorded.into_iter().for_each(|it| coordinator.record_archive(it));
         if indexer.is_promoted() {
             coordinator.close_as_replaced();
+        } else if may_open {
+            coordinator.stop_awaiting_archive();
         }
     }
 
-    /// For a leader that has stopped with no successor: waits a moment for its last cut to be archived.
-    /// Otherwise that is done after the next start.
+    /// For a leader that has stopped with no successor: archives its last commit, and tells the archivers
+    /// whether it could. If not, that is done after the next start.
     pub fn finish(
         mut self,
         clock: &Clock,
@@ -171,19 +251,47 @@ impl Indexing {
         hub: &mut Hub,
         mut events: Vec<Event>,
     ) -> io::Result<()> {
-        let give_up_at = clock.now().time + FINISH_WITHIN;
-        self.leading.iter_mut().for_each(|it| it.sampler = Sampler::default());
-        loop {
+        let (began, mut watchdog) = (clock.now().time, WatchdogFeeder::default());
+        if let Some(leading) = &mut self.leading {
+            (leading.sampler, leading.is_finishing) = (Sampler::default(), true);
+        }
+        let is_behind = loop {
             let now = clock.now();
+            watchdog.tick(now.time, || Condition::Ordinary);
             events.drain(..).for_each(|event| _ = self.handle_event(now, &event, coordinator));
             self.tick(now, coordinator);
-            if now.time >= give_up_at || self.leading.as_ref().is_none_or(|it| it.indexer.is_idle())
-            {
+            let Some((Leading { indexer, .. }, leadership)) =
+                self.leading.as_ref().zip(coordinator.leadership(now.time))
+            else {
                 return Ok(());
+            };
+            // One that is being restored, or never opened, has confirmed nothing new.
+            let (view, waited) = (leadership.announced, now.time - began);
+            let is_owed = !indexer.is_refused()
+                && view
+                    .closed_by()
+                    .is_none_or(|it| it == RestoreId::RESUMED || it.is_of_switchover());
+            if view.closed_by() == Some(RestoreId::STARTED) {
+                tracing::warn!(
+                    "the archive has not been read, and may lack the last commits of the run before"
+                );
+            }
+            if !is_owed || indexer.has_archived(view.point().progress) {
+                break false;
+            } else if waited >= FINISH_WITHIN || (indexer.is_stuck() && waited >= 2 * POLL_EVERY) {
+                let why = indexer.status(now.wall, view).problem.unwrap_or("it is too slow".into());
+                tracing::warn!("the archive lacks the last commits: {why}");
+                break true;
             }
             hub.flush(coordinator.links());
             hub.poll(coordinator.links(), Some(TURN_EVERY), &mut events)?;
-        }
+        };
+        let archivers = self.leading.iter().flat_map(|it| it.archivers.values()).map(|it| it.0);
+        coordinator.links().broadcast(archivers, &ToUploader::Ended { is_behind });
+        hub.flush(coordinator.links());
+        // A socket that is closed with a poll unread is reset, and that may overtake these words.
+        hub.poll(coordinator.links(), Some(Duration::ZERO), &mut events)?;
+        Ok(())
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
@@ -202,7 +310,10 @@ fn serve_requests(
         tidemark_runtime::cores::mark_as_background();
         let mut known = None;
         for (term, request) in requests {
-            let index = known.take().map_or_else(|| Bucket::create(&url).map(Index::new), Ok);
+            let index = known.take().map_or_else(
+                || Bucket::create(&url).map(Bucket::reporting_failures).map(Index::new),
+                Ok,
+            );
             known = index.as_ref().ok().cloned();
             // Neither fails unless the event loop has ended.
             let _ = answer.send((term, request.run(index)));

@@ -5,6 +5,7 @@
 
 pub mod archiver;
 pub mod indexing;
+mod stopping;
 pub mod unarchived;
 
 use std::time::Duration;
@@ -13,3 +14,5 @@ use std::time::Duration;
 const POLL_EVERY: Duration = Duration::from_millis(500);
 /// Either end closes a link on which it has heard nothing for this long.
 const SILENCE: Duration = Duration::from_secs(5);
+/// How long a stop waits for its last commits to be archived.
+pub const FINISH_WITHIN: Duration = Duration::from_secs(10);

@@ -4,6 +4,7 @@
 //! Snapshots go first, since a later one will do. Then the oldest segments go, and the archive gets a
 //! gap unless another node still has their blocks.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -43,13 +44,34 @@ pub fn watch(dir: DataDir) -> io::Result<()> {
 
 /// More than that at which a worker counts its disk as short, and begins to compact early.
 fn wanted_free_bytes(dir: &DataDir) -> Option<u64> {
+    let (margin, largest, total) = measure(dir)?;
+    Some(margin + 3 * largest + total / 4)
+}
+
+/// The room to spare, and the sizes of the largest shard and of all.
+fn measure(dir: &DataDir) -> Option<(u64, u64, u64)> {
     let root = dir.root().ok()??;
     let size_of = |shard| dir.shard(shard).list().into_iter().flatten().map(|it| it.1.size).sum();
     let sizes: Vec<u64> = DiskVolume(root.path()).shards().ok()?.into_iter().map(size_of).collect();
     let disk = rustix::fs::statvfs(root.path()).ok()?;
     let margin = (disk.f_blocks * disk.f_frsize / MARGIN_DIVISOR).min(MAX_MARGIN_BYTES);
-    let (largest, total) = (sizes.iter().max().unwrap_or(&0), sizes.iter().sum::<u64>());
-    Some(MIN_FREE_BYTES + margin + 3 * largest + total / 4)
+    Some((MIN_FREE_BYTES + margin, sizes.iter().copied().max().unwrap_or(0), sizes.iter().sum()))
+}
+
+/// Whether this process keeps deleted files of the disk open, while that lacks the room for a snapshot.
+pub fn holds_needed_room(dir: &DataDir) -> bool {
+    let holds = || {
+        let root = dir.root().ok()??.path();
+        let (device, open) =
+            (std::fs::metadata(&root).ok()?.dev(), std::fs::read_dir("/proc/self/fd").ok()?);
+        let files = open.flatten().filter_map(|it| std::fs::metadata(it.path()).ok());
+        let held_bytes: u64 =
+            files.filter(|it| it.dev() == device && it.nlink() == 0).map(|it| it.len()).sum();
+        let (margin, largest, _) = (held_bytes >= MIN_FREE_BYTES).then(|| measure(dir))??;
+        let disk = rustix::fs::statvfs(&root).ok()?;
+        Some(disk.f_bavail * disk.f_frsize < margin + largest)
+    };
+    holds().unwrap_or(false)
 }
 
 fn make_room(dir: &DataDir, wanted_bytes: u64) -> io::Result<()> {

@@ -69,6 +69,8 @@ fn status(is_down: impl Fn(NodeId) -> bool) -> ClusterStatus {
         rollbacks: Vec::new(),
         nodes_up: NodeSet::new(&(0..NODES).map(NodeId).filter(|&node| !is_down(node)).collect()),
         nodes_ready: NodeSet::default(),
+        is_closed: false,
+        standby_stall: None,
         keys: None,
     }
 }
