@@ -6,7 +6,7 @@
 
 **Cause.** 0.4.0 logs a gap in a list with old opcodes only, and raised no format.
 
-**Fix.** The record's format is now 8, and that of logs and backups 2. The record is rewritten by the first leader, before any shard serves, so an earlier release refuses the cluster whole. The other two stop it if an old store is put beside new disks. Earlier formats are still read, and may have gaps, as 0.4.0's do. 0.3.0 has no archive.
+**Fix.** The record's format is now 8, and that of logs and backups 2. The record is rewritten by the first leader, before any shard serves, so an earlier release refuses the cluster whole. The other two stop it if an old store is put beside new disks. Earlier formats are still read, and may have gaps, as 0.4.0's do. An archive's cuts have format 2, since 0.4.0 would misread this release's outcomes of orders. Its marks keep format 1, or a cluster of 0.4.0 would not see that it has been replaced.
 Files that 0.4.0 wrote cannot be changed from here until this release opens them, so the changelog warns of those.
 
 **Cost.** 0.4.0 refuses these files too. **Tests.** `what_an_upgraded_cluster_writes_has_formats_that_earlier_releases_refuse`, and `the_format_on_disk_does_not_change_by_accident`. The tester's scene was also played with 0.3.0's binary, which CI lacks.

@@ -25,7 +25,10 @@ use tidemark_proto::copy::Payload;
 use tidemark_proto::{Point, RestoreId};
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT: u32 = 1;
+/// Format 2 has the layout of format 1, but 0.4.0 would misread its payloads.
+const FORMAT: u32 = 2;
+/// For an entry that lists no payload. A cluster of 0.4.0 must still see the mark that closes it.
+const FIRST_FORMAT: u32 = 1;
 const ENTRY_MAGIC: &[u8; 8] = b"TMARKIDX";
 const OBJECT_MAGIC: &[u8; 8] = b"TMARKOBJ";
 
@@ -160,7 +163,7 @@ impl fmt::Display for ObjectId {
 pub enum Flaw {
     #[error("its checksum is wrong")]
     Checksum,
-    #[error("its format is {0}, and this release reads {FORMAT}")]
+    #[error("its format is {0}, and this release reads up to {FORMAT}")]
     Format(u32),
     #[error("it does not agree with the rest of the index")]
     Inconsistent,
@@ -175,7 +178,8 @@ impl Entry {
     }
 
     pub fn encode(&self) -> Bytes {
-        let mut out = postcard::to_extend(self, header(ENTRY_MAGIC)).expect("plain data");
+        let format = if self.cut().is_some() { FORMAT } else { FIRST_FORMAT };
+        let mut out = postcard::to_extend(self, header(ENTRY_MAGIC, format)).expect("plain data");
         out.put_u64_le(xxh3_64(&out));
         out.into()
     }
@@ -186,7 +190,7 @@ impl Entry {
         let mut rest =
             checked.strip_prefix(ENTRY_MAGIC).filter(|_| is_whole).ok_or(Flaw::Checksum)?;
         match rest.try_get_u32_le().map_err(|_| Flaw::Checksum)? {
-            FORMAT => postcard::from_bytes(rest).map_err(|_| Flaw::Inconsistent),
+            FIRST_FORMAT..=FORMAT => postcard::from_bytes(rest).map_err(|_| Flaw::Inconsistent),
             other => Err(Flaw::Format(other)),
         }
     }
@@ -199,8 +203,8 @@ impl ArchivedCut {
     }
 }
 
-fn header(magic: &[u8; 8]) -> Vec<u8> {
-    [&magic[..], &FORMAT.to_le_bytes()].concat()
+fn header(magic: &[u8; 8], format: u32) -> Vec<u8> {
+    [&magic[..], &format.to_le_bytes()].concat()
 }
 
 /// An object that is being put together in memory.
@@ -211,7 +215,7 @@ pub struct Object {
 
 impl Object {
     pub fn new(id: ObjectId) -> Object {
-        Object { id, bytes: header(OBJECT_MAGIC) }
+        Object { id, bytes: header(OBJECT_MAGIC, FORMAT) }
     }
 
     /// Makes room for so much more, so that it is not copied as it grows.
@@ -266,4 +270,19 @@ fn take_record(rest: &mut Bytes) -> Option<Payload> {
     let (length, hash) = (rest.try_get_u64_le().ok()?, rest.try_get_u64_le().ok()?);
     let bytes = rest.split_to(usize::try_from(length).ok().filter(|&it| it <= rest.len())?);
     (xxh3_64(&bytes) == hash).then_some(Payload { hash, bytes })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_release_with_an_archive_refuses_a_cut_and_reads_a_mark() {
+        let format_of = |body| {
+            let entry = Entry { number: 1, cluster: ClusterId(7), time: WallTime(0), body };
+            entry.encode()[ENTRY_MAGIC.len()]
+        };
+        let bodies = [Body::Cut(ArchivedCut::default()), Body::Promoted { by: ClusterId(8) }];
+        assert_eq!(bodies.map(format_of), [2, 1]);
+    }
 }

@@ -104,6 +104,7 @@ fn no_node_stops_for_a_config_that_the_cluster_or_its_machine_would_refuse() {
     for (old, new, words) in [
         ("shards = 6", "shards = 12", "made with 6 shards"),
         ("shards = 6", "shards = 6\ncopies = 1", "2 copies"),
+        ("shards = 6", "shards = 6\nname = 'other'", "could not reach the other nodes"),
         ("workers = 1", "workers = 2", "already in use"),
         ("id = 1\n", "id = 1\ndata_dir = 'data/node-2'\n", "the disk of node 2"),
         ("shards = 6", "shards = 6\netcd = ['https://127.0.0.1:1']", "needs TLS"),

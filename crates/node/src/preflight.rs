@@ -66,6 +66,13 @@ pub(super) fn check_successor(
     let Ok(ClusterStatus { settings: made, .. }) = Admin::new(now).health(node) else {
         return Ok(());
     };
+    let links =
+        |it: &Cluster| (it.config.name.clone(), it.security().peer_secret, it.config.tls.is_some());
+    require(
+        now.config.nodes.len() == 1 || links(now) == links(next),
+        "with another name, peer secret or use of TLS, it could not reach the other nodes. Put that \
+         back, or stop every node to change it",
+    )?;
     let (shards, copies) = (next.config.shards, next.config.copies.unwrap_or(made.copies));
     require(
         (shards, copies) == (made.shards, made.copies),

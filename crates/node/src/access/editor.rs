@@ -7,7 +7,7 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, thread};
 
 use hyper::{Method, Request};
@@ -15,6 +15,7 @@ use rand::seq::SliceRandom;
 use tidemark_dpr::NodeId;
 use tidemark_gateway::{Edit, UserFile};
 
+use super::files::MIN_READING_GAP;
 use super::ledger::Ledger;
 use super::peers::{Answer, Peers};
 use super::users::UsersFile;
@@ -25,6 +26,9 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 const ASKED_EACH_TIME: usize = 2;
 /// For this node's processes to put a change in force.
 const TAKE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A disk that hangs must not gather the other nodes' requests.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const SAVE_EVERY: Duration = Duration::from_millis(100);
 /// An edit is made again if another, at another node, has won over it.
 const MAX_ATTEMPTS: usize = 8;
 const MAX_NAMED_NODES: usize = 32;
@@ -101,7 +105,7 @@ impl Editor {
                 return Err("one of its processes is paused or busy".into());
             }
         }
-        let ledger = self.ledger();
+        let ledger = self.ledger()?;
         Ok(self.peers.seal(&ledger.offer(&self.publisher.credentials().lines)))
     }
 
@@ -120,7 +124,7 @@ impl Editor {
                     Answer::Failed(why) => behind.push((node, why)),
                 }
             }
-            if !self.ledger().overrules(&made) {
+            if !self.ledger()?.overrules(&made) {
                 return if behind.is_empty() { Ok(deleted) } else { Err(not_everywhere(&behind)) };
             }
             (made, _) = self.edit_here(edit)?;
@@ -129,7 +133,7 @@ impl Editor {
     }
 
     fn edit_here(&self, edit: &Edit) -> Result<(Ledger, usize), String> {
-        let mut ledger = self.ledger();
+        let mut ledger = self.ledger()?;
         let (lines, deleted) = self.file.rewrite(|old| {
             let (text, deleted) = edit.apply(old)?;
             let file = UserFile::parse(&text)?;
@@ -137,12 +141,11 @@ impl Editor {
             Ok((text, (lines, deleted)))
         })?;
         let made = ledger.record(lines, UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64);
-        self.save(&ledger);
         Ok((made, deleted))
     }
 
     fn take(&self, offer: &Ledger) -> Result<(), String> {
-        let mut ledger = self.ledger();
+        let mut ledger = self.ledger()?;
         let news = ledger.news_in(offer);
         if news.is_empty() {
             return Ok(());
@@ -157,18 +160,33 @@ impl Editor {
             Ok((text, ()))
         })?;
         ledger.take(news);
-        self.save(&ledger);
         Ok(())
     }
 
-    fn ledger(&self) -> MutexGuard<'_, Ledger> {
-        self.ledger.lock().expect("nobody panics with it")
+    fn ledger(&self) -> Result<MutexGuard<'_, Ledger>, String> {
+        let began = Instant::now();
+        loop {
+            match self.ledger.try_lock() {
+                Ok(ledger) => return Ok(ledger),
+                Err(_) if began.elapsed() < LOCK_TIMEOUT => thread::sleep(MIN_READING_GAP),
+                Err(_) => return Err("the file of users is busy".into()),
+            }
+        }
     }
 
-    fn save(&self, ledger: &Ledger) {
-        let text = serde_json::to_string(ledger).expect("plain data");
-        if let Some(Err(error)) = self.ledger_path.as_ref().map(|it| up::save(it, &text, 0o600)) {
-            tracing::warn!("{error}");
+    /// The ledger may lie on the disk of the shards, and no edit waits for that.
+    pub fn keep_saved(&self) {
+        let Some(path) = &self.ledger_path else { return };
+        let mut saved = Ledger::default();
+        loop {
+            thread::sleep(SAVE_EVERY);
+            let changed = self.ledger().ok().filter(|it| **it != saved).map(|it| it.clone());
+            let Some(ledger) = changed else { continue };
+            let text = serde_json::to_string(&ledger).expect("plain data");
+            if let Err(error) = up::save(path, &text, 0o600) {
+                tracing::warn!("{error}");
+            }
+            saved = ledger;
         }
     }
 }

@@ -73,7 +73,7 @@ impl Access {
         files::follow_files(cluster, &publisher)?;
         let file = UsersFile::open(cluster, &publisher)?;
         let editor = file.map(|it| Arc::new(Editor::new(cluster, node, it, publisher.clone())));
-        for job in [Editor::follow_file, Editor::serve_edits, Editor::keep_up] {
+        for job in [Editor::follow_file, Editor::serve_edits, Editor::keep_up, Editor::keep_saved] {
             editor.clone().map(|editor| spawn("access-users", move || job(&editor))).transpose()?;
         }
         Ok(Access { publisher, editor, digest_key: cluster.derived_key("tidemark access digest") })
