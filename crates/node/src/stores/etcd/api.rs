@@ -92,10 +92,11 @@ impl Members {
             self.current = (self.current + 1) % self.endpoints.len();
             attempts += 1;
             if attempts % self.endpoints.len() == 0 {
+                // Even after the last round, or members that are all slow would never be heard.
+                self.timeout = (self.timeout * 3 / 2).min(GIVE_UP_AFTER);
                 if start.elapsed() > GIVE_UP_AFTER {
                     return Err(format!("no member of etcd answers; the last was {error}"));
                 }
-                self.timeout = (self.timeout * 3 / 2).min(GIVE_UP_AFTER);
                 std::thread::sleep(ROUND_PAUSE);
             }
         }
@@ -234,6 +235,16 @@ mod tests {
             listener.incoming().flatten().for_each(|it| drop(thread::spawn(move || serve(it))));
         });
         url
+    }
+
+    #[test]
+    fn members_that_are_all_slow_are_heard_in_the_end() {
+        let urls = "abcde".chars().map(|name| member(name, Duration::from_millis(1300))).collect();
+        let options = EtcdOptions { urls, cluster_name: String::new(), source_ip: None, tls: None };
+        let mut members = Members::new(&options).unwrap();
+        // One round of such attempts outlasts a call.
+        members.timeout = Duration::from_millis(1100);
+        assert!((0..2).any(|_| members.call("range", &json!({})).is_ok()));
     }
 
     #[test]
