@@ -33,7 +33,7 @@ use super::record::Record;
 use super::store::log_store_written_again;
 use super::witnesses::ENOUGH_WITNESSES;
 use super::{Contents, CoordinatorConfig, CoordinatorStore, StoreReply, StoreRequest};
-use crate::timing::{FAILURE_LASTS, LAST_WRITE_TIMEOUT, NOTABLE_ABSENCE, SIGN_LASTS};
+use crate::timing::{FAILURE_LASTS, LAST_WRITE_TIMEOUT, NOTABLE_ABSENCE, SIGN_LASTS, SILENT_STORE};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// A stopping worker repeats its last reports each second.
@@ -75,6 +75,8 @@ pub(super) struct Fallback {
     stop: Option<(Time, Time)>,
     /// When the real store last answered.
     answered_at: Time,
+    /// The same, while the one in memory was in use.
+    heard_at: Time,
     /// When it last led, or had a sign that another does.
     led_at: Time,
     /// The highest revision that the real store has shown, and when it first did.
@@ -204,6 +206,11 @@ impl Fallback {
 
     pub fn has_answered_lately(&self, now: Time) -> bool {
         now - self.answered_at <= SIGN_LASTS
+    }
+
+    /// Whether a leader has heard nothing from the real store for longer than a slow write takes.
+    pub fn is_silent(&self, now: Time) -> bool {
+        now - self.answered_at.max(self.heard_at) > SILENT_STORE
     }
 
     pub fn next_deadline(&self) -> Time {
@@ -425,6 +432,9 @@ impl Fallback {
     /// reason to go back.
     pub fn handle_probe(&mut self, now: Time, reply: StoreReply, slowness: Option<String>) -> Next {
         let is_probe = std::mem::take(&mut self.is_probing);
+        if !matches!(reply, StoreReply::Failed(_)) {
+            self.heard_at = now;
+        }
         if is_probe || matches!(reply, StoreReply::Failed(_)) {
             let is_awaited = !self.is_waived() || self.last_write_by.is_some();
             self.probe_at = now + if is_awaited { PROBE_WHILE_AWAITED_EVERY } else { PROBE_EVERY };

@@ -36,6 +36,7 @@ mod store_access;
 mod store_timing;
 mod succession;
 mod timing;
+mod trial_write;
 mod witnesses;
 mod write_failure;
 mod wrong_disk;
@@ -72,6 +73,7 @@ use self::standby::{Setbacks, Standby};
 pub use self::store::{Contents, CoordinatorStore, StoreReply, StoreRequest, Swap};
 use self::store_timing::StoreTiming;
 pub use self::timing::FALL_BACK_AFTER;
+use self::trial_write::TrialWrite;
 pub use self::witnesses::MAX_WITNESSES;
 use self::write_failure::WriteFailure;
 
@@ -85,6 +87,7 @@ enum Role {
 
 pub struct Coordinator {
     config: CoordinatorConfig,
+    started: Time,
     links: Links,
     /// Every accepted link, with its `Join` if it is a worker's.
     visitors: BTreeMap<Link, Option<Join>>,
@@ -120,6 +123,7 @@ pub struct Coordinator {
     log_checks: LogChecks,
     write_failure: WriteFailure,
     store_timing: StoreTiming,
+    trial_write: TrialWrite,
     fallback: Fallback,
     leaderless: Leaderless,
     refusal: Option<String>,
@@ -136,6 +140,7 @@ impl Coordinator {
             colleagues: Colleagues::new(&config.colleagues),
             fallback: Fallback::new(now.time, &config),
             config,
+            started: now.time,
             links: Links::of_class(Class::Control),
             visitors: BTreeMap::new(),
             newest_links: BTreeMap::new(),
@@ -159,6 +164,7 @@ impl Coordinator {
             log_checks: LogChecks::default(),
             write_failure: WriteFailure::default(),
             store_timing: StoreTiming::default(),
+            trial_write: TrialWrite::default(),
             leaderless: Leaderless::default(),
             refusal: None,
             is_stopping: false,
@@ -337,7 +343,7 @@ impl Coordinator {
                 swap.map(StoreRequest::Swap)
             }
         };
-        let request = self.route(now, request);
+        let request = self.route(now, request).or_else(|| self.poll_trial_write(now.time));
         self.send_heartbeat(now.time);
         if let Role::Standby(standby) = &mut self.role {
             standby.turn_away_wrong_disks(&mut self.visitors, &mut self.links);

@@ -67,7 +67,7 @@ impl Coordinator {
             }
             (NodeToCoordinator::Late(..) | NodeToCoordinator::RoundTrip(_), Role::Standby(_)) => {}
             (NodeToCoordinator::Ping(sent), _) => {
-                self.links.send(link, &CoordinatorToNode::Echo(sent))
+                self.links.send(link, &CoordinatorToNode::Echo(sent, self.config.settings.lease))
             }
             (NodeToCoordinator::Join(join), _) => {
                 if let Some(reason) = wrong_disk::other_name(&self.config.site.cluster_name, &join)
@@ -143,7 +143,14 @@ impl Coordinator {
             (NodeToCoordinator::HearsMore(node), Role::Leader(leader)) => {
                 leader.handle_hears_more(now, node)
             }
-            (NodeToCoordinator::HearsMore(_), Role::Standby(_)) => {}
+            (NodeToCoordinator::RollCall(call), _) => self.handle_roll_call(now, link, &call),
+            (NodeToCoordinator::RollAnswer(answer), Role::Leader(leader)) => {
+                leader.handle_roll_answer(now, &answer)
+            }
+            (
+                NodeToCoordinator::HearsMore(_) | NodeToCoordinator::RollAnswer(_),
+                Role::Standby(_),
+            ) => {}
             (NodeToCoordinator::RecordStreams(streams), Role::Leader(leader)) => {
                 leader.handle_new_streams(streams);
             }

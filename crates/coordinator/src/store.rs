@@ -55,6 +55,8 @@ pub enum StoreRequest {
     Read,
     ReadRevision,
     Swap(Swap),
+    /// Takes as long as a swap, and fails if one would, but changes nothing. The answer is `Conflict`.
+    TryWrite,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,6 +81,7 @@ impl CoordinatorStore for Contents {
         match request {
             StoreRequest::Read => StoreReply::Contents(self.clone()),
             StoreRequest::ReadRevision => StoreReply::Revision(self.revision),
+            StoreRequest::TryWrite => StoreReply::Conflict,
             StoreRequest::Swap(swap) if swap.expected != self.revision => StoreReply::Conflict,
             StoreRequest::Swap(swap) => {
                 self.revision = swap.next;

@@ -29,6 +29,9 @@ impl Coordinator {
 
     pub fn handle_store(&mut self, now: Now, reply: StoreReply) {
         self.is_store_busy = false;
+        if self.trial_write.handle_reply(now.time, &reply) {
+            return self.store_timing.forget_request();
+        }
         self.store_timing.note_reply(now.time, &reply);
         self.write_failure.handle_reply(now.time, &reply);
         if !self.fallback.is_active() {
@@ -55,6 +58,12 @@ impl Coordinator {
                 _ => {}
             }
         }
+    }
+
+    pub(super) fn poll_trial_write(&mut self, now: Time) -> Option<StoreRequest> {
+        let is_watching = matches!(&self.role, Role::Standby(it) if it.hears_leader(now));
+        let is_idle = !self.is_store_busy && !self.fallback.is_active() && self.may_fall_back();
+        (is_watching && is_idle && self.trial_write.poll(now)).then_some(StoreRequest::TryWrite)
     }
 
     /// From when the role may do without the store, and how long a request must have taken.

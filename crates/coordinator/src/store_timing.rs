@@ -67,7 +67,7 @@ impl StoreTiming {
     pub fn note_request(&mut self, now: Time, request: &StoreRequest, lease: Duration) {
         let bytes = match request {
             StoreRequest::Swap(swap) => Some(swap.puts.iter().map(|it| it.1.len() as u32).sum()),
-            StoreRequest::Read | StoreRequest::ReadRevision => None,
+            StoreRequest::Read | StoreRequest::ReadRevision | StoreRequest::TryWrite => None,
         };
         let for_size = TIME_PER_BYTE * bytes.unwrap_or(0);
         let slow_after = (lease / SLOW_SHARE_OF_LEASE).max(MIN_SLOW) + for_size;
@@ -81,6 +81,10 @@ impl StoreTiming {
             for_size,
             is_logged: false,
         });
+    }
+
+    pub fn forget_request(&mut self) {
+        self.request = None;
     }
 
     pub fn note_reply(&mut self, now: Time, reply: &StoreReply) {

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ClusterId, NodeId, Time};
-use tidemark_proto::{CoordinatorToCoordinator, CoordinatorToNode, Link, Probe, Survey, Term};
+use tidemark_proto::{
+    CoordinatorToCoordinator, CoordinatorToNode, Link, Probe, RollAnswer, RollCall, Survey, Term,
+    WorkerId,
+};
 
 use crate::abdications::Cause;
 use crate::leader::nodes_heard;
@@ -178,11 +181,32 @@ impl Coordinator {
             return;
         }
         let heard = survey.nodes.iter().filter(|node| in_touch.contains(node)).count();
-        let has_store = survey.lacks_store && self.fallback.has_answered_lately(now);
+        let takes_reads = survey.awaits_write && planted("give way while a write hangs");
+        if survey.awaits_write && !takes_reads {
+            self.trial_write.ask(now);
+        }
+        let has_store = ((survey.lacks_store || takes_reads)
+            && self.fallback.has_answered_lately(now))
+            || (survey.awaits_write && self.trial_write.was_quick(now));
         if heard + usize::from(has_store) > survey.heard {
             standby.watch.note_hearing_more(now);
             self.links.send(link, &CoordinatorToNode::HearsMore(self.config.node));
         }
+    }
+
+    /// One that has just started has yet to hear anybody, and says nothing.
+    pub(super) fn handle_roll_call(&mut self, now: Time, link: Link, call: &RollCall) {
+        let grace = self.config.settings.grace();
+        if self.likely_cluster() != Some(call.cluster) || now - self.started < grace {
+            return;
+        }
+        let is_heard = |node| {
+            let workers = WorkerId { node, index: 0 }..WorkerId::supervisor(node);
+            self.signs.range(workers).any(|(_, &at)| now - at < grace)
+        };
+        let nodes = call.nodes.iter().map(|&node| (node, is_heard(node))).collect();
+        let answer = RollAnswer { standby: self.config.node, nodes };
+        self.links.send(link, &CoordinatorToNode::RollAnswer(answer));
     }
 
     /// A copy of a cluster has the original's id, and may still name its nodes, so it keeps quiet.

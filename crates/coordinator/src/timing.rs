@@ -52,7 +52,9 @@ pub(crate) const ABDICATE_AFTER: Duration = Duration::from_secs(1);
 pub(crate) const GIVE_WAY_AFTER: Duration = Duration::from_secs(8);
 /// The same, for one that has lost large packets for seconds. A standby with that fault must have time to find it too.
 pub(crate) const GIVE_WAY_WHEN_CUT_OFF_AFTER: Duration = Duration::from_secs(6);
-/// The same, while commits wait for the store.
+/// How long its store may be silent while commits wait, before it asks whether a standby can write.
+pub(crate) const SILENT_STORE: Duration = Duration::from_millis(600);
+/// As `GIVE_WAY_AFTER`, while commits wait for the store.
 pub(crate) const GIVE_WAY_WITHOUT_COMMITS_AFTER: Duration = Duration::from_millis(1500);
 /// How long a leader that gave way stays out of the running.
 pub(crate) const ABDICATION: Duration = Duration::from_secs(2);

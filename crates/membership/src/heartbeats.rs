@@ -6,6 +6,8 @@
 //! it: it only persuades the leader to wait. Standbys hear it too, so that one which takes over
 //! already knows who is gone.
 //!
+//! It keeps to the shortest lease of its own config's and the coordinators', which differ while a new one is rolled out.
+//!
 //! Its own links can die with no word to this end, so it asks for echoes, and puts a spare beside a
 //! link that brings none. In a large cluster it speaks through two relays at once instead, so that
 //! losing one silences nobody. While neither answers, it goes straight to the coordinators as well.
@@ -55,6 +57,8 @@ struct Hearer {
     /// The first is kept too, until either answers: it may only be slow, and a new one slower.
     spare: Option<Link>,
     echoes_owed: u64,
+    /// The one that its last echo gave.
+    lease: Option<Duration>,
     lapses: Lapses,
     /// The count that a link last had.
     retransmissions: Option<(Link, u32)>,
@@ -70,6 +74,7 @@ impl Hearer {
             link: None,
             spare: None,
             echoes_owed: 0,
+            lease: None,
             lapses: Lapses::default(),
             retransmissions: None,
             probe: PeriodicProbe::default(),
@@ -142,7 +147,8 @@ impl Hearer {
         }
         if let Event::Received(_, bytes) = event {
             for frame in Frames(bytes).map_while(Result::ok) {
-                if let Some(CoordinatorToNode::Echo(sent)) = frame.message() {
+                if let Some(CoordinatorToNode::Echo(sent, lease)) = frame.message() {
+                    self.lease = Some(lease);
                     self.lapses.note_answer(now, sent, expected);
                 }
             }
@@ -169,8 +175,9 @@ pub struct Heartbeats {
     unrelayed_at: Time,
     /// Its own machine, if it is to say how late the others' echoes are.
     timed_from: Option<IpAddr>,
-    interval: Duration,
-    sign_at: Time,
+    /// That of its own config.
+    lease: Duration,
+    signed_at: Option<Time>,
     /// What lateness and probes are measured in, whatever the lease.
     grace: Duration,
     probe_at: Time,
@@ -195,8 +202,8 @@ impl Heartbeats {
             is_relayed: !relays.is_empty(),
             unrelayed_at: Time::default(),
             timed_from: None,
-            interval: lease / SIGNS_PER_LEASE,
-            sign_at: Time::default(),
+            lease,
+            signed_at: None,
             grace: Settings::grace_of(lease),
             probe_at: Time::default(),
         }
@@ -254,7 +261,7 @@ impl Heartbeats {
     }
 
     pub fn handle_event(&mut self, now: Time, event: &Event) {
-        let (lease, every) = (self.grace, self.interval);
+        let (lease, every) = (self.grace, self.interval());
         let direct = Expected { lease, every, held_for: Duration::ZERO };
         let relayed = Expected { held_for: MAX_ECHO_GAP, ..direct };
         for coordinator in &mut self.coordinators {
@@ -309,10 +316,10 @@ impl Heartbeats {
     }
 
     pub fn tick(&mut self, now: Time) {
-        if now < self.sign_at {
+        if now < self.next_deadline() {
             return;
         }
-        self.sign_at = now + self.interval;
+        self.signed_at = Some(now);
         let others = self.others.lock().expect("nobody panics with it").clone();
         let alive =
             [&self.worker].into_iter().chain(others.keys()).map(|&it| NodeToCoordinator::Alive(it));
@@ -353,7 +360,12 @@ impl Heartbeats {
     }
 
     pub fn next_deadline(&self) -> Time {
-        self.sign_at
+        self.signed_at.map_or(Time::default(), |at| at + self.interval())
+    }
+
+    fn interval(&self) -> Duration {
+        let leases = self.coordinators.iter().chain(&self.relays).filter_map(|it| it.lease);
+        leases.fold(self.lease, Duration::min) / SIGNS_PER_LEASE
     }
 }
 
@@ -362,6 +374,21 @@ mod tests {
     use tidemark_dpr::NodeId;
 
     use super::*;
+
+    #[test]
+    fn it_keeps_to_a_coordinators_lease_if_that_is_shorter_than_its_own() {
+        let (ms, worker) = (Duration::from_millis, WorkerId { node: NodeId(3), index: 0 });
+        let coordinator = SocketAddr::from(([10, 0, 0, 1], 1));
+        let mut heartbeats = Heartbeats::new(worker, &[coordinator], &[], ms(10_000));
+        heartbeats.tick(Time(0));
+        let (link, mut far) = (heartbeats.coordinators[0].link.unwrap(), Links::default());
+        for (lease, interval) in [(600, 150), (20_000, 2500)] {
+            let back = far.connect(coordinator);
+            far.send(back, &CoordinatorToNode::Echo(Time(0), ms(lease)));
+            heartbeats.handle_event(Time(0), &Event::Received(link, far.out(back).to_vec().into()));
+            assert_eq!(heartbeats.next_deadline(), Time(0) + ms(interval));
+        }
+    }
 
     #[test]
     fn a_slow_hearer_is_named_though_the_promptest_has_been_late_too() {

@@ -229,6 +229,8 @@ pub struct CopyStatus {
     pub lag_bytes: u64,
     /// The part of that which has been committed for over a second.
     pub late_bytes: u64,
+    /// Whether its host has said that it takes no writes. A silent one may only be out of reach.
+    pub is_unwritable: bool,
     /// The later epoch for which it refuses this owner, if it does.
     pub fence: Option<Epoch>,
 }

@@ -82,7 +82,7 @@ pub use progress::{
     Detour, Followed, Following, LastReports, Mirroring, ProgressReport, Purpose, RenewalRequest,
     SavedReports, ShardReport, ShardState, Stage, Turns, WorkerMemory,
 };
-pub use questions::{Deletions, LogCheck, LogFault, Survey};
+pub use questions::{Deletions, LogCheck, LogFault, RollAnswer, RollCall, Survey};
 pub use readings::{Latencies, Lost, LostCounts, Readings};
 pub use risk::{Dispute, Risk};
 pub use stamp::{DiskState, Stamp};

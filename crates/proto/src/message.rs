@@ -16,8 +16,8 @@ use crate::{
     Feed, Figures, FromMirror, FunctionsHeld, FunctionsOffer, GatewayReport, Grant, Job, Join,
     KeptOffer, LastReports, Lateness, Listen, LogCheck, LogFault, Lost, Message, NewStream,
     Outline, Point, Probe, ProgressReport, Published, Purpose, Readings, RenewalRequest, RestoreId,
-    RestoreStep, Revision, Risk, SavedReports, Show, StepResults, Steps, StopMirror, Survey, Term,
-    ToMirror, Verdict, WaiterId, WorkerId,
+    RestoreStep, Revision, Risk, RollAnswer, RollCall, SavedReports, Show, StepResults, Steps,
+    StopMirror, Survey, Term, ToMirror, Verdict, WaiterId, WorkerId,
 };
 
 macro_rules! kinds {
@@ -213,6 +213,9 @@ pub enum NodeToCoordinator {
     Survey(Survey),
     /// A worker passes on a standby's `HearsMore` to the leader.
     HearsMore(NodeId),
+    /// These two are passed on likewise.
+    RollCall(RollCall),
+    RollAnswer(RollAnswer),
     /// A worker to every coordinator, again and again, once it has had no leader for some seconds.
     Leaderless,
     /// A worker to a standby that asks for its report: it asked so long ago for the last lease that it was granted.
@@ -276,12 +279,17 @@ pub enum CoordinatorToNode {
     Feed(Feed),
     /// Why this process may not join.
     Refused(String),
-    /// Answers a `Ping`.
-    Echo(Time),
+    /// Answers a `Ping`, and gives the lease by which the coordinator would judge silence.
+    Echo(Time, Duration),
     /// A leader that hears too few nodes for every shard to commit, by way of workers to the standbys.
     Survey(Survey),
     /// The standby on this node hears more of them. It goes back the same way.
     HearsMore(NodeId),
+    /// These two go the same ways.
+    RollCall(RollCall),
+    RollAnswer(RollAnswer),
+    /// To a shard's owner: a follower cannot read the copy on this node, so have all of it read back now.
+    Scrub(ShardId, NodeId),
     StopMirror(StopMirror),
     /// After this long, a worker that hears of a waiter for this version may end it by itself.
     MayEnd(WorldLine, Version, Duration),

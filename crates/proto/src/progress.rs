@@ -122,13 +122,15 @@ impl Following {
     }
 }
 
-/// A worker's followers. Both lists are in order.
+/// A worker's followers. The lists are in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Followed {
     /// What a leader last asked for.
     pub asked: Vec<(ShardId, Purpose)>,
     /// Those that have begun, with any that are for a migration.
     pub shards: Vec<(ShardId, Following)>,
+    /// Those that keep failing to read their node's copy.
+    pub unreadable: Vec<ShardId>,
     /// How much more memory they could take.
     pub free_bytes: u64,
 }

@@ -13,6 +13,22 @@ pub struct Survey {
     pub heard: usize,
     /// The leader cannot read its store, so a standby that can need only hear as many.
     pub lacks_store: bool,
+    /// The leader's write hangs, so the same goes for a standby whose own does not.
+    pub awaits_write: bool,
+}
+
+/// Asks which of these nodes a standby hears. The leader hears none of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollCall {
+    pub cluster: ClusterId,
+    pub nodes: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollAnswer {
+    pub standby: NodeId,
+    /// Each with whether it is heard.
+    pub nodes: Vec<(NodeId, bool)>,
 }
 
 /// Asks whether a node could load a shard at this position.

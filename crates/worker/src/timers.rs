@@ -148,6 +148,7 @@ impl Worker {
         }
         let is_quiet = !cx.is_stopping
             && cx.uplink.has_leader()
+            && !self.scrubber.is_hurrying()
             && !self.space.is_any_short()
             && !self.space.is_inquiring(now.time)
             && cx.shards.iter().all(|shard| shard.is_quiet(now.wall, IDLE_CHORES_EVERY));

@@ -1,4 +1,3 @@
-# Expected to fail: open bug A610.
 """The contract: "Damage that is found while the shard is in memory is repaired from there." P58, and P52: a clean stop loses nothing.
 
 Trigger: with one copy, four sectors of a shard's files go bad. Uneven reads then have the shard migrate to a quieter worker. That worker

@@ -124,6 +124,8 @@ impl StandIn {
             }
             CoordinatorToNode::Noted
             | CoordinatorToNode::Survey(_)
+            | CoordinatorToNode::RollCall(_)
+            | CoordinatorToNode::Scrub(..)
             | CoordinatorToNode::Census(_)
             | CoordinatorToNode::KeepRoomFor(_)
             | CoordinatorToNode::OthersMayLog(_)
@@ -308,6 +310,7 @@ impl Shard {
             state: CopyState::Current,
             lag_bytes: BLOCK_BYTES,
             late_bytes: 0,
+            is_unwritable: false,
             fence: None,
         };
         ShardState {

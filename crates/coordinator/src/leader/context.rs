@@ -6,16 +6,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{
-    CutFinder, Deps, Epoch, NodeId, Position, ShardId, Time, Timers, Version, WorldLine,
-};
+use tidemark_dpr::{CutFinder, NodeId, Position, ShardId, Time, Timers, Version, WorldLine};
 use tidemark_proto::{
     Change, CopyQuorum, Edition, Followed, Following, Join, Member, Phase, Placement, Revision,
     ShardState, Step, View, WorkerId, WorkerMemory,
 };
 
 use super::disks::Disks;
-use super::failures::Sickness;
+use super::health::{Facts, Health, Verdicts};
+use super::heard::Heard;
 use super::large_cluster::Allowance;
 use super::roster::{Roster, Vigil};
 use super::saved_reports::Saved;
@@ -53,23 +52,6 @@ pub(super) struct Held {
     pub step: Step,
     /// Whether it is a commit that did not wait for the store.
     pub is_ahead: bool,
-}
-
-/// What a shard's owner has said lately.
-#[derive(Clone, Default)]
-pub(super) struct Heard {
-    pub state: Option<ShardState>,
-    /// The revision of the owner's view when it gave that state.
-    pub revision: Revision,
-    /// The dependencies of its newest version that held operations.
-    pub deps: Deps,
-    /// The end of its log as last reported, and when that last moved.
-    pub persisted: (Position, Time),
-    /// If the owner has stopped with all its versions persisted: its epoch, the world-line, and the
-    /// last version that holds an operation.
-    pub end: Option<(Epoch, WorldLine, Version)>,
-    /// Since when that owner's successor has been kept out, because the end is not committed.
-    pub end_awaited_since: Option<Time>,
 }
 
 /// The shards that each worker last said that it keeps in memory while they are out of service.
@@ -113,7 +95,7 @@ pub(super) struct Context {
     /// For operators: why this leader ended each of the latest world-lines.
     pub rollback_causes: BTreeMap<WorldLine, String>,
     pub roster: Roster,
-    pub sickness: Sickness,
+    pub health: Health,
     /// Of the nodes in `view`.
     pub domains: Domains,
     pub disks: Disks,
@@ -161,7 +143,7 @@ impl Context {
             rollback_causes: BTreeMap::new(),
             allowance: Allowance::default(),
             roster: Roster::new(&view, vigil, now),
-            sickness: Sickness::new(view.settings.grace(), now),
+            health: Health::new(&config, view.settings.grace(), now),
             domains: Domains::of(view.layout.nodes.keys().copied(), &view.zones),
             disks: Disks::new(config.mark_seed()),
             heard: vec![Heard::default(); view.settings.shards],
@@ -300,11 +282,15 @@ impl Context {
             && self.in_service().filter(|&shard| layout.owner(shard) == join.worker).all(has_tail)
     }
 
-    /// Whether a node that is not sick keeps a copy of the shard, and could take it from its owner.
-    pub fn has_well_copy(&self, now: Time, shard: ShardId) -> bool {
-        let Placement { owner, copies, .. } = self.placement(shard);
-        let is_fit = |node| self.is_fit(now, self.view.layout.worker_on(node, shard));
-        copies.iter().any(|&it| it != *owner && !self.sickness.is_out(now, it) && is_fit(it))
+    pub fn verdicts(&self, now: Time) -> Verdicts<'_> {
+        let Context { view, roster, heard, health, .. } = self;
+        health.verdicts(Facts { now, view, roster, heard })
+    }
+
+    /// For telling it news, or having it review.
+    pub fn health_and_facts(&mut self, now: Time) -> (&mut Health, Facts<'_>) {
+        let Context { view, roster, heard, health, .. } = self;
+        (health, Facts { now, view, roster, heard })
     }
 
     /// What a worker that is up has last said of its memory.

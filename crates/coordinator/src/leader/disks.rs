@@ -29,7 +29,7 @@ use tidemark_proto::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::context::Heard;
+use super::heard::Heard;
 use super::marks::Marks;
 use super::roster::Roster;
 use crate::witnesses::{DiskNames, Stamps};

@@ -97,11 +97,13 @@ impl Marks {
         (is_shown && !self.witnesses.has_a_record(node)) || self.bystanders.is_unmended(node)
     }
 
-    /// Whether the node is a witness, and cannot yet vouch for the record.
-    pub fn lacks_vote(&self, cx: &Context, node: NodeId) -> bool {
-        self.stored.witnesses.contains(&node)
-            && (!self.witnesses.has_a_record(node)
-                || cx.disks.is_being_recorded(node, &self.announced_disks))
+    /// Whether the node is a witness or ought to be one, and cannot vouch for the record.
+    pub fn lacks_vote(&self, cx: &Context, now: Time, node: NodeId) -> bool {
+        let is_witness = self.stored.witnesses.contains(&node);
+        let is_new = !self.witnesses.has_a_record(node)
+            || cx.disks.is_being_recorded(node, &self.announced_disks);
+        let is_asked = is_witness || self.candidates.contains(&node);
+        (is_witness && is_new) || (is_asked && self.witnesses.is_overdue(now, node))
     }
 
     pub fn is_present(&self, cx: &Context, node: NodeId) -> bool {
@@ -366,7 +368,8 @@ impl Marks {
     /// Keeps the witnesses that answer, and fills their number up with other nodes that do.
     ///
     /// Failing that, the witnesses become fewer, so that the cluster can outlast one failure after
-    /// another. But they [stay two](crate::members), so that the record outlives any one disk.
+    /// another. But they [stay two](crate::members), so that the record outlives any one disk. And only nodes that
+    /// are [lost](super::health) may leave them unable to outlive a zone.
     pub fn review(&mut self, cx: &mut Context, now: Now, is_final_stop: bool) {
         self.wall = now.wall;
         self.review_proven_disks(cx, now.time);
@@ -419,6 +422,13 @@ impl Marks {
         let is_eligible =
             |it| !current.contains(&it) && is_fit(it) && !cx.roster.links_to(it).is_empty();
         let (mut wanted, candidates) = marks.fill_up(cx, now, kept, is_eligible);
+        let verdicts = cx.verdicts(now);
+        let may_run = |&it: &NodeId| is_overdue(it) && !is_draining(it) && !verdicts.is_lost(it);
+        let unheard = current.difference(&wanted).copied().filter(may_run);
+        if let Some(enough) = outliving_a_zone(&cx.view.zones, current, &wanted, unheard) {
+            reached("coordinator: keeps a witness that it does not hear");
+            wanted = enough;
+        }
         let fewest = if needs_two { 2 } else { cx.view.settings.copies };
         let mut spare: Vec<_> = current.difference(&wanted).copied().collect();
         spare.sort_by_key(|&node| (is_drained(layout, node), is_overdue(node), is_leaving(node)));
@@ -595,6 +605,12 @@ impl Marks {
                 false,
             ));
         }
+        let (overdue, prompt): (Vec<NodeId>, Vec<NodeId>) =
+            stored.witnesses.iter().partition(|&&it| witnesses.is_overdue(now, it));
+        if let Some(node) = overdue.first().filter(|_| prompt.len() <= overdue.len() + 2) {
+            let problem = "does not answer, and no other can be spared";
+            return Some((format!("a witness of the store {problem}: node {node}"), false));
+        }
         // An operator who sees no problem may take the next disk away.
         let unmended = self.bystanders.first_unmended(cx, witnesses);
         if let Some(node) = unmended.filter(|node| !stored.witnesses.contains(node)) {
@@ -624,4 +640,28 @@ impl Marks {
         };
         Some((format!("a witness of the store {problem}"), false))
     }
+}
+
+/// If a majority of `wanted` would not outlive some zone, a group that does, with as few of the `unheard` as that takes.
+/// Where zones are too few for that, each machine counts as one.
+fn outliving_a_zone(
+    zones: &Zones,
+    current: &Nodes,
+    wanted: &Nodes,
+    mut unheard: impl Iterator<Item = NodeId> + Clone,
+) -> Option<Nodes> {
+    let (machines, all) = (Zones::default(), wanted.iter().copied().chain(unheard.clone()));
+    let zones = if zones.are_enough_among(all) { zones } else { &machines };
+    if zones.spare_a_majority(wanted.iter().copied()) {
+        return None;
+    }
+    let mut nodes = Vec::from_iter(wanted.iter().copied());
+    nodes.sort_by_key(|node| !current.contains(node));
+    let most = current.len().max(wanted.len());
+    unheard.find_map(|node| {
+        let is_new_zone = nodes.iter().all(|&it| !zones.are_shared(it, node));
+        nodes.extend(is_new_zone.then_some(node));
+        let voters = zones.choose_voters(nodes.iter().copied(), most);
+        zones.spare_a_majority(voters.iter().copied()).then(|| Nodes::from_iter(voters))
+    })
 }

@@ -4,6 +4,7 @@
 //!
 //! | Component | Its part |
 //! | --- | --- |
+//! | [`health`] | Says which nodes may take work, which are gone, and which copies work |
 //! | [`Commits`] | Turns reports into cuts, and ends versions that sessions wait for |
 //! | [`Rollbacks`] | Decides who has failed, and begins a new world-line |
 //! | [`Mirrors`] | Records streams, and gets their offers when an owner holds up commits |
@@ -28,6 +29,8 @@ mod disks;
 mod failures;
 mod feeds;
 mod handover;
+mod health;
+mod heard;
 mod histories;
 mod large_cluster;
 mod marks;
@@ -58,15 +61,14 @@ use tidemark_dpr::{ClusterId, NodeId, Now, Time};
 use tidemark_proto::{
     ArchiveId, ArchiveStatus, CloseCall, ClusterStatus, CoordinatorToNode, CoordinatorToOperator,
     Deletions, Detour, DiskState, DisputeNote, Join, KeptOffer, LastReports, Lateness, Link, Links,
-    NewStream, OperatorToCoordinator, ProgressReport, Revision, Risk, SavedReports, Show, Term,
-    Verdict, WorkerId,
+    NewStream, OperatorToCoordinator, ProgressReport, Revision, Risk, RollAnswer, SavedReports,
+    Show, Term, Verdict, WorkerId,
 };
 
 pub use self::admission::ALREADY_RUNNING;
 pub(super) use self::admission::Admission;
 use self::commits::Commits;
 use self::context::{Context, Timer};
-use self::failures::CutOffs;
 use self::feeds::Feeds;
 use self::histories::History;
 use self::marks::Marks;
@@ -94,7 +96,6 @@ pub(super) struct Leader {
     cx: Context,
     commits: Commits,
     rollbacks: Rollbacks,
-    cut_offs: CutOffs,
     mirrors: Mirrors,
     placer: Placer,
     stops: Stops,
@@ -125,7 +126,6 @@ impl Leader {
         Leader {
             commits: Commits::new(now.time),
             rollbacks: Rollbacks::default(),
-            cut_offs: CutOffs::default(),
             mirrors: Mirrors::default(),
             placer: Placer::default(),
             stops: Stops::default(),
@@ -156,8 +156,9 @@ impl Leader {
         }
         self.notes.store_problem = problem;
         self.publisher.marks.fewest = fallback.fewest_witnesses();
-        self.surveys.lacks_store = fallback.do_reads_fail()
-            || (fallback.withholds() && planted("give way while a write hangs"));
+        self.surveys.lacks_store = fallback.do_reads_fail();
+        self.surveys.awaits_write = fallback.withholds()
+            && (fallback.is_silent(now) || planted("give way while a write hangs"));
         if std::mem::replace(&mut self.cx.awaits_store, fallback.withholds())
             && !fallback.withholds()
         {
@@ -238,14 +239,14 @@ impl Leader {
             cx.does_node_stay(now, node)
                 || (cx.roster.is_node_talking(now, node) && !cx.roster.is_any_stopping(node))
         };
-        let is_well = |&node: &NodeId| !cx.sickness.is_out(now, node) && stays(node);
-        (cx.sickness.is_sick(now, own) || self.cut_offs.is_leader_cut_off())
+        let is_well = |&node: &NodeId| !cx.verdicts(now).is_sick(node) && stays(node);
+        (cx.health.sickness.is_sick(now, own) || cx.health.probes.is_leader_cut_off())
             && cx.config.site.coordinators.iter().any(is_well)
             && !self.stops.must_lead(cx, &self.publisher.marks, now)
     }
 
     pub fn is_outdone(&self) -> bool {
-        !self.stops.is_resigning() && self.surveys.is_outdone(&self.cx, &self.cut_offs)
+        !self.stops.is_resigning() && self.surveys.is_outdone(&self.cx)
     }
 
     pub fn witnessed_term(&self) -> Term {
@@ -383,16 +384,13 @@ impl Leader {
             self.publisher.ask_for_lease(cx, now, worker, request, report.revision, links);
         }
         if report.is_throttling {
-            cx.sickness.note_throttle(now, worker.node);
+            cx.health.sickness.note_throttle(now, worker.node);
         }
-        for &(from, process) in &report.unreachable {
-            self.placer.complaints.handle_unreachable(cx, now, from, process);
-        }
-        for &(from, process) in &report.tunnelled {
-            self.placer.complaints.handle_broken_path(cx, now, from, process);
-        }
+        let (health, facts) = cx.health_and_facts(now);
+        report.unreachable.iter().for_each(|&it| health.paths.handle_complaint(facts, it, false));
+        report.tunnelled.iter().for_each(|&it| health.paths.handle_complaint(facts, it, true));
         if let Some(hosts) = report.unreached_hosts.take() {
-            self.cut_offs.handle_report(now, worker, hosts);
+            health.paths.handle_unreached_hosts(worker, hosts);
         }
         for &(gateway, age) in &report.gateways {
             self.notes.gateways.handle_report(now, gateway, age);
@@ -405,6 +403,12 @@ impl Leader {
         report.states.drain(..).for_each(|state| cx.note_state(report.revision, state));
         if let Some(shards) = report.kept.take() {
             cx.kept.note(worker, shards);
+        }
+        for &shard in report.followed.iter().flat_map(|it| &it.unreadable) {
+            let layout = &cx.view.layout;
+            let owner = (shard.index() < layout.shards.len()).then(|| layout.owner(shard));
+            let link = owner.and_then(|it| cx.roster.admitted(layout, it)?.link);
+            links.broadcast(link, &CoordinatorToNode::Scrub(shard, worker.node));
         }
         cx.followed.extend(report.followed.take().map(|it| (worker, (member, it))));
         // Version numbers from before a rollback have been given out again.
@@ -449,7 +453,7 @@ impl Leader {
     }
 
     pub fn handle_lateness(&mut self, now: Time, worker: WorkerId, lateness: Lateness) {
-        self.cx.sickness.handle_lateness(now, worker, lateness);
+        self.cx.health.sickness.handle_lateness(now, worker, lateness);
     }
 
     pub fn handle_round_trip(&mut self, now: Time, relay: Link, took: Duration, links: &mut Links) {
@@ -457,7 +461,11 @@ impl Leader {
     }
 
     pub fn handle_probe_lost(&mut self, worker: WorkerId) {
-        self.cut_offs.handle_probe_lost(worker.node);
+        self.cx.health.probes.handle_probe_lost(worker.node);
+    }
+
+    pub fn handle_roll_answer(&mut self, now: Time, answer: &RollAnswer) {
+        self.cx.health.absences.handle_answer(now, &self.cx.view.zones, answer);
     }
 
     pub fn handle_hears_more(&mut self, now: Time, standby: NodeId) {
@@ -574,9 +582,9 @@ impl Leader {
         let Leader { cx, commits, rollbacks, placer, stops, publisher, .. } = self;
         cx.reviewed_at = now;
         cx.timers.set(Timer::Review, now + cx.timing().review_every.max(cx.gathering_time()));
-        cx.sickness.review(now, &cx.view, &cx.heard, &cx.roster);
-        self.cut_offs.review(cx, now);
-        placer.review_complaints(cx, now);
+        let (health, facts) = cx.health_and_facts(now);
+        health.review(facts);
+        survey::call_roll(cx, now, links);
         commits.count_connections(cx, links);
         cx.allowance.renew(now);
         self.feeds.send_views(cx, is_flushing, links);
@@ -611,7 +619,7 @@ impl Leader {
         }
         stops.review(cx, &publisher.marks, now, links);
         self.relays.review(cx, &publisher.marks, now, links);
-        self.surveys.review(cx, &publisher.marks, now, (signs, &self.cut_offs), links);
+        self.surveys.review(cx, &publisher.marks, now, signs, links);
         self.answer_confirmed(now, links);
         self.ask_witnesses(now, links);
     }

@@ -7,6 +7,8 @@ use std::collections::BTreeSet;
 use tidemark_dpr::NodeId;
 use tidemark_proto::{CopyState, ShardStatus, WorkerStatus};
 
+use super::health::Verdicts;
+
 /// Those whose every worker is up.
 pub(super) fn nodes_up(workers: &[WorkerStatus]) -> BTreeSet<NodeId> {
     let mut nodes: BTreeSet<_> = workers.iter().map(|it| it.worker.node).collect();
@@ -14,8 +16,14 @@ pub(super) fn nodes_up(workers: &[WorkerStatus]) -> BTreeSet<NodeId> {
     nodes
 }
 
-/// Takes out the owner of each shard that does not serve, and the host of each copy that is not current.
-pub(super) fn keep_current(nodes: &mut BTreeSet<NodeId>, shards: &[ShardStatus]) {
+/// Takes out each node whose disk takes no writes, the owner of each shard that does not serve, and the host of each
+/// copy that is not current.
+pub(super) fn keep_current(
+    nodes: &mut BTreeSet<NodeId>,
+    shards: &[ShardStatus],
+    verdicts: Verdicts,
+) {
+    nodes.retain(|&node| !verdicts.is_disk_failing(node));
     for shard in shards {
         if !shard.serves() {
             nodes.remove(&shard.placement.owner);

@@ -13,7 +13,7 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_proto::{CoordinatorToNode, Link, Links};
 
 use super::context::Context;
-use super::failures::median;
+use super::health::median;
 use super::marks::Marks;
 
 /// A relay is slow if it takes this long beside the median one, and longer than a hop between zones explains.

@@ -79,7 +79,8 @@ impl Failure {
             let is_whole = |node: &NodeId| match &cx.heard[shard.index()].state {
                 Some(state) => state.copies.iter().any(|it| {
                     it.node == *node
-                        && !matches!(it.state, CopyState::Failed(_) | CopyState::Refilling)
+                        && it.state != CopyState::Refilling
+                        && cx.verdicts(now).copy_fault(shard, *node).is_none()
                 }),
                 // A new leader has heard nothing from the owners that failed with the last one.
                 None => !planted("a new leader expects no copy"),

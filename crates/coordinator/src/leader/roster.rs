@@ -13,7 +13,7 @@ use tidemark_proto::{
     Zones,
 };
 
-use super::failures::{Evidence, Excuse};
+use super::health::evidence::{Evidence, Excuse};
 
 /// A leader that goes this long between two looks at its workers was itself held up.
 const OWN_PAUSE: Duration = Duration::from_millis(150);
@@ -198,6 +198,7 @@ impl Roster {
         let is_same = presence.join.as_ref().is_some_and(|it| it.member == join.member);
         presence.is_stopping &= is_same;
         presence.slow_since.take_if(|_| !is_same);
+        presence.disk_failing_for *= u32::from(is_same);
         // A process whose reports never arrive joins over and over, and that is no work done.
         if !is_same || presence.has_answered || planted("every join is a sign of work") {
             presence.heard = now;
@@ -341,6 +342,11 @@ impl Roster {
     pub fn machine_silent_for(&self, now: Time, node: NodeId) -> Duration {
         let signs = self.workers_of(node).map(|presence| presence.alive);
         now - signs.chain(self.supervisors.get(&node).copied()).fold(self.resumed_at, Time::max)
+    }
+
+    /// The same for its workers alone. A supervisor that can start none is of no use.
+    pub fn workers_silent_for(&self, now: Time, node: NodeId) -> Duration {
+        now - self.workers_of(node).map(|presence| presence.alive).fold(self.resumed_at, Time::max)
     }
 
     /// When its loads were last seen to make progress.

@@ -150,7 +150,7 @@ impl Reporter<'_> {
             member,
             is_up: self.cx.roster.is_up(now, layout, worker),
             successor: successors.get(&worker).copied(),
-            out_for: self.cx.sickness.out_for(now, worker.node),
+            out_for: self.cx.verdicts(now).out_for(worker.node),
             zone: self.cx.announced.zones.of(worker.node).cloned(),
             memory: self.cx.memory_of(now, worker),
             close_call: self.notes.close_calls.of(worker.node),
@@ -161,8 +161,8 @@ impl Reporter<'_> {
         let draining = layout.nodes.iter().filter(|(_, node)| node.is_draining);
         let up = readiness::nodes_up(&workers);
         let mut ready = up.clone();
-        ready.retain(|&node| !self.marks.lacks_vote(self.cx, node));
-        readiness::keep_current(&mut ready, &shards);
+        ready.retain(|&node| !self.marks.lacks_vote(self.cx, now, node));
+        readiness::keep_current(&mut ready, &shards, self.cx.verdicts(now));
         ClusterStatus {
             healthy: !self.rollbacks.is_under_way()
                 && shards.iter().all(|shard| shard.problem.is_none()),

@@ -29,9 +29,9 @@ use tidemark_proto::{
 };
 
 use super::context::Context;
+use super::health::NOTABLE_LAG_BYTES;
 use super::marks::Marks;
 use super::placement::Placer;
-use super::placement::problems::NOTABLE_LAG_BYTES;
 use super::resignation::Resignation;
 use crate::witnesses::Nodes;
 
@@ -242,7 +242,7 @@ fn do_copies_stay(cx: &Context, now: Time, state: &ShardState) -> bool {
     let (layout, shard) = (&cx.view.layout, state.shard);
     let counts = |copy: &&CopyStatus| {
         let is_close = copy.lag_bytes < NOTABLE_LAG_BYTES || state.holders.contains(&copy.node);
-        copy.state == CopyState::Current
+        cx.verdicts(now).is_current(shard, copy.node)
             && is_close
             && Some(copy.node) != cx.placement(shard).retiring
             && cx.stays(now, layout.worker_on(copy.node, shard))

@@ -11,10 +11,9 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::planted;
 use tidemark_dpr::{NodeId, Time};
-use tidemark_proto::{CoordinatorToNode, Links, Survey};
+use tidemark_proto::{CoordinatorToNode, Links, RollCall, Survey};
 
 use super::context::Context;
-use super::failures::CutOffs;
 use super::marks::Marks;
 use super::roster::{SignsOfLife, nodes_heard};
 use super::stops::can_commit;
@@ -23,6 +22,8 @@ use crate::timing::{GIVE_WAY_AFTER, GIVE_WAY_WHEN_CUT_OFF_AFTER, GIVE_WAY_WITHOU
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// A standby that hears none of this many nodes is unlikely to do better.
 const MAX_NODES_ASKED_THROUGH: usize = 16;
+/// A roll call needs one node outside the leader's zone.
+const MAX_NODES_CALLED_THROUGH: usize = 6;
 /// A standby that has not answered for this long no longer hears more.
 const ANSWER_LASTS: Duration = Duration::from_millis(700);
 
@@ -30,6 +31,8 @@ const ANSWER_LASTS: Duration = Duration::from_millis(700);
 pub(super) struct Surveys {
     /// Whether the leader goes on with a store that it cannot even read.
     pub lacks_store: bool,
+    /// Whether commits wait for a store that has stopped answering it. That may be so for every coordinator.
+    pub awaits_write: bool,
     ask_at: Time,
     /// By standby, when the first and the last of a run of answers arrived.
     answers: BTreeMap<NodeId, (Time, Time)>,
@@ -41,7 +44,7 @@ impl Surveys {
         cx: &Context,
         marks: &Marks,
         now: Time,
-        (signs, cut_offs): (&SignsOfLife, &CutOffs),
+        signs: &SignsOfLife,
         links: &mut Links,
     ) {
         if !cx.config.is_store_shared || now < self.ask_at {
@@ -56,14 +59,23 @@ impl Surveys {
         // The loss of fewer nodes than there are copies is mended by a failover.
         let hears_enough = nodes.len() - heard.len() < settings.copies
             || (cx.in_service().count() == settings.shards && can_commit(cx, marks, now));
-        let is_cut_off =
-            cut_offs.is_leader_cut_off() && !planted("a leader that can commit asks no standby");
-        let lacks_store = self.lacks_store && !planted("a leader keeps the lead without its store");
-        if hears_enough && !is_cut_off && !lacks_store {
+        let is_cut_off = cx.health.probes.is_leader_cut_off()
+            && !planted("a leader that can commit asks no standby");
+        let minds_store = !planted("a leader keeps the lead without its store");
+        let (lacks_store, awaits_write) =
+            (self.lacks_store && minds_store, self.awaits_write && minds_store);
+        if hears_enough && !is_cut_off && !lacks_store && !awaits_write {
             return self.answers.clear();
         }
-        let whole = heard.iter().filter(|&&node| !(is_cut_off && cut_offs.has_lost_probe(node)));
-        let survey = Survey { cluster: cx.view.cluster, nodes, heard: whole.count(), lacks_store };
+        let whole =
+            heard.iter().filter(|&&node| !(is_cut_off && cx.health.probes.has_lost_probe(node)));
+        let survey = Survey {
+            cluster: cx.view.cluster,
+            nodes,
+            heard: whole.count(),
+            lacks_store,
+            awaits_write,
+        };
         let through = heard.iter().filter_map(|&node| cx.roster.links_to(node).pop());
         links.broadcast(through.take(MAX_NODES_ASKED_THROUGH), &CoordinatorToNode::Survey(survey));
     }
@@ -73,14 +85,25 @@ impl Surveys {
     }
 
     /// Whether one standby has heard more for long enough that it should lead.
-    pub fn is_outdone(&self, cx: &Context, cut_offs: &CutOffs) -> bool {
-        let after = if cx.awaits_store && self.lacks_store {
+    pub fn is_outdone(&self, cx: &Context) -> bool {
+        let after = if cx.awaits_store && (self.lacks_store || self.awaits_write) {
             GIVE_WAY_WITHOUT_COMMITS_AFTER
-        } else if cut_offs.is_leader_cut_off() {
+        } else if cx.health.probes.is_leader_cut_off() {
             GIVE_WAY_WHEN_CUT_OFF_AFTER
         } else {
             GIVE_WAY_AFTER
         };
         self.answers.values().any(|&(first, last)| last - first >= after)
     }
+}
+
+/// Asks the standbys whether they hear the nodes that are silent, if it is time to.
+pub(super) fn call_roll(cx: &mut Context, now: Time, links: &mut Links) {
+    let (health, facts) = cx.health_and_facts(now);
+    let Some(nodes) = health.absences.poll_roll_call(facts) else { return };
+    let heard = cx.view.layout.nodes.keys().copied().filter(|&it| !cx.roster.is_missing(now, it));
+    let turns = cx.view.zones.in_turns(heard).into_iter();
+    let through = turns.filter_map(|(_, node)| cx.roster.links_to(node).pop());
+    let call = CoordinatorToNode::RollCall(RollCall { cluster: cx.view.cluster, nodes });
+    links.broadcast(through.take(MAX_NODES_CALLED_THROUGH), &call);
 }

@@ -259,6 +259,7 @@ impl Follower {
             state,
             lag_bytes: self.lag_bytes(retained),
             late_bytes: due.saturating_sub(self.synced_offset()),
+            is_unwritable: self.is_unwritable() && self.fence.is_none(),
             fence: self.fence,
         }
     }

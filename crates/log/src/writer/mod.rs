@@ -417,7 +417,13 @@ impl Writer {
     /// Asks each copy to verify about `bytes` more of its files. One that finds damage fails, stops
     /// counting, and then needs a refill.
     pub fn scrub(&mut self, bytes: u64) {
-        self.copies.iter_mut().filter_map(Follower::stream_mut).for_each(|it| it.scrub(bytes));
+        self.copies.iter_mut().filter_map(Follower::stream_mut).for_each(|it| _ = it.scrub(bytes));
+    }
+
+    /// The same for one copy. Says whether it was free to be asked.
+    pub fn scrub_copy(&mut self, node: NodeId, bytes: u64) -> bool {
+        let copy = self.copies.iter_mut().find(|it| it.node == node);
+        copy.and_then(Follower::stream_mut).is_some_and(|it| it.scrub(bytes))
     }
 
     /// Whether a copy that works has so many blocks to sync that more might leave it behind. Fewer and

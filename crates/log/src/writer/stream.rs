@@ -188,11 +188,9 @@ impl Stream {
         self.floor.is_some() && self.snapshot.is_none() && self.snapshot_bytes == 0
     }
 
-    /// Only a whole copy with no snapshot job waiting is asked, so scrubs never pile up.
-    pub fn scrub(&mut self, bytes: u64) {
-        if self.is_at_rest() {
-            self.enqueue(0, Work::Scrub { bytes });
-        }
+    /// Only a whole copy with no snapshot job waiting is asked, so scrubs never pile up. Says whether it is.
+    pub fn scrub(&mut self, bytes: u64) -> bool {
+        self.is_at_rest().then(|| self.enqueue(0, Work::Scrub { bytes })).is_some()
     }
 
     /// The next job, which takes the next `sequence`.

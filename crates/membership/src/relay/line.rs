@@ -48,6 +48,8 @@ struct Connection {
 pub(super) struct Line {
     pub address: SocketAddr,
     pub probe: PeriodicProbe,
+    /// The coordinator's, as of its last echo.
+    pub lease: Duration,
     connection: Option<Connection>,
     /// By the worker's link.
     carried: BTreeMap<Link, Carried>,
@@ -72,6 +74,7 @@ impl Line {
         Line {
             address,
             probe: PeriodicProbe::default(),
+            lease,
             connection: None,
             carried: BTreeMap::new(),
             workers: BTreeMap::new(),

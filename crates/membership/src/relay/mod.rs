@@ -184,7 +184,8 @@ impl Relay {
                     }
                 }
             }
-            Some(CoordinatorToNode::Echo(sent)) => {
+            Some(CoordinatorToNode::Echo(sent, lease)) => {
+                self.lines[line].lease = lease;
                 self.lines[line].handle_echo(now, sent);
                 self.answer_signs(sent);
             }
@@ -194,12 +195,13 @@ impl Relay {
 
     /// A coordinator has had the signs that came by `sent`.
     fn answer_signs(&mut self, sent: Time) {
+        let lease = self.lines.iter().map(|it| it.lease).fold(self.lease, Duration::min);
         for (&link, visitor) in &mut self.visitors {
             if let Visitor::Signed(at, theirs) = *visitor
                 && at <= sent
             {
                 *visitor = Visitor::Idle;
-                self.links.send(link, &CoordinatorToNode::Echo(theirs));
+                self.links.send(link, &CoordinatorToNode::Echo(theirs, lease));
             }
         }
     }

@@ -413,7 +413,7 @@ impl Uplink {
             CoordinatorToNode::Relaying => {
                 self.route_of(link).into_iter().for_each(Route::handle_relaying)
             }
-            CoordinatorToNode::Echo(sent) => self.handle_echo(now, link, sent, view, links),
+            CoordinatorToNode::Echo(sent, _) => self.handle_echo(now, link, sent, view, links),
             CoordinatorToNode::Show(Show { term, ref ask, .. }) => {
                 let is_before_claim = term == Term::default() && matches!(ask, Ask::Report { .. });
                 if let Some(sent) = self.lease.granted.filter(|_| is_before_claim) {
@@ -432,7 +432,13 @@ impl Uplink {
             CoordinatorToNode::HearsMore(node) => {
                 links.broadcast(self.leader, &NodeToCoordinator::HearsMore(node))
             }
+            CoordinatorToNode::RollAnswer(answer) => {
+                links.broadcast(self.leader, &NodeToCoordinator::RollAnswer(answer))
+            }
             _ if self.leader != Some(link) => {}
+            CoordinatorToNode::RollCall(call) => {
+                links.broadcast(self.other_links(), &NodeToCoordinator::RollCall(call))
+            }
             CoordinatorToNode::Survey(survey) => {
                 links.broadcast(self.other_links(), &NodeToCoordinator::Survey(survey))
             }

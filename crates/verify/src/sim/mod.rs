@@ -7,6 +7,7 @@
 
 mod dice;
 mod env;
+mod half_broken;
 mod late_starts;
 mod nemesis;
 mod network;
@@ -95,6 +96,11 @@ pub struct Args {
     /// Add clients that give up and hang up, and check that no write starts late. Not in release builds
     #[arg(long)]
     impatient_clients: bool,
+    // It is off because its faults last far longer than the others. Use it after changing how the leader
+    // judges nodes, paths or copies (journal/1010-a-broken-path-blames-neither-end.md).
+    /// Have one zone or machine half fail for long, and then be lost, in place of the usual faults
+    #[arg(long, conflicts_with_all = ["scripts", "chains", "queues", "cluster_clients", "zones", "impatient_clients"])]
+    half_broken: bool,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -139,6 +145,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         has_cluster_clients: args.cluster_clients,
         has_impatient_clients: args.impatient_clients,
         has_zones: args.zones,
+        is_half_broken: args.half_broken,
         has_mirrors: args.mirrors,
         may_draw_mirrors: true,
     };
@@ -203,6 +210,7 @@ pub struct Campaign {
     pub has_mirrors: bool,
     /// Whether every seed that has two copies has zones too. Otherwise one in five has.
     pub has_zones: bool,
+    pub is_half_broken: bool,
     // It is off where planted bugs are sought, since mirrors leave a rollback little to get wrong
     // (journal/297-mirrors-by-default.md). Turn it on in a campaign that must be clean.
     /// Whether most seeds that have two copies have mirrors too.
@@ -224,6 +232,7 @@ impl Default for Campaign {
             has_impatient_clients: false,
             has_mirrors: false,
             has_zones: false,
+            is_half_broken: false,
             may_draw_mirrors: false,
         }
     }

@@ -64,6 +64,9 @@ pub struct Summary {
 }
 
 pub fn run(seed: u64, campaign: Campaign) -> Result<Summary, String> {
+    if campaign.is_half_broken {
+        return super::half_broken::run(seed, campaign);
+    }
     let mut dice = Dice::new(seed);
     let draw = if campaign.has_mirrors { Shape::draw_with_mirrors } else { Shape::draw };
     let mut shape = Shape {

@@ -50,6 +50,7 @@ mod followers;
 mod former_witnesses;
 mod full_shard;
 mod full_workers;
+mod half_broken;
 mod idle_gateways;
 mod lagging_store;
 mod late_starts;

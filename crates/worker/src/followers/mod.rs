@@ -37,6 +37,8 @@ use super::shard::Garbage;
 const STEP_EVERY: Duration = Duration::from_millis(50);
 /// A step fails if the copy is being refilled, or a migration's files are pruned before they are open.
 const MAX_FAILURES: u32 = 5;
+/// A second failure in a row may be damage, which only the owner can repair. The leader tells it.
+const NOTABLE_FAILURES: u32 = 2;
 /// Times the failures so far. Together these outlast the second in which an idle owner gives a new position.
 const RETRY_AFTER: Duration = Duration::from_millis(150);
 
@@ -183,7 +185,9 @@ impl Followers {
         let follower = self.all.get_mut(&shard).expect("it is kept while a task is out");
         let Some(replay) = replay.filter(|_| !follower.has_given_up) else {
             follower.stepping_to = None;
-            follower.note_failure(cx, now);
+            if !follower.has_given_up {
+                follower.note_failure(cx, now);
+            }
             return cx.timers.set_by(Timer::Chores, now);
         };
         if replay.is_from_start() && follower.reached.take().is_some() {
@@ -242,9 +246,11 @@ impl Followers {
             let committed = self.committed.get(&shard).filter(|_| self.asked.contains_key(&shard));
             (shard, it.progress(committed.copied()))
         };
+        let unreadable = self.all.iter().filter(|(_, it)| it.failures >= NOTABLE_FAILURES);
         Followed {
             asked: self.asked.iter().map(|(&shard, &purpose)| (shard, purpose)).collect(),
             shards: self.all.iter().map(progress).collect(),
+            unreadable: unreadable.map(|(&shard, _)| shard).collect(),
             free_bytes: self.free_bytes(cx).max(0) as u64,
         }
     }
@@ -301,13 +307,15 @@ impl Follower {
         if self.failures >= MAX_FAILURES {
             reached("follower: cannot read its copy");
             self.give_up(&mut cx.garbage);
+        }
+        if self.failures >= NOTABLE_FAILURES {
             cx.uplink.send_states_soon();
         }
     }
 
     fn give_up(&mut self, garbage: &mut Garbage) {
-        let stepping_to = self.stepping_to;
-        let ended = Follower { has_given_up: true, stepping_to, ..Follower::default() };
+        let (stepping_to, failures) = (self.stepping_to, self.failures);
+        let ended = Follower { has_given_up: true, stepping_to, failures, ..Follower::default() };
         garbage.push(Box::new(std::mem::replace(self, ended)));
     }
 }

@@ -10,17 +10,11 @@ use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::GatewayReport;
 
 use crate::leader::context::Context;
+use crate::leader::health::timeouts::check_timeout;
 
-const MIN_TIMEOUT: Duration = Duration::from_secs(2);
-const TIMEOUT_LEASES: u32 = 3;
 /// A machine that is kept out is already named as slow, so its gateway may take this many times as long.
 const TIMEOUTS_IF_SLOW: u32 = 2;
 const MAX_PROBLEMS: usize = 16;
-
-/// How long a gateway's report, a probe or a trial write may take in a healthy cluster.
-pub fn check_timeout(cx: &Context) -> Duration {
-    MIN_TIMEOUT.max(cx.view.settings.grace() * TIMEOUT_LEASES)
-}
 
 #[derive(Default)]
 pub struct Gateways {
@@ -45,8 +39,8 @@ impl Gateways {
     }
 
     fn problem(&self, cx: &Context, now: Time, node: NodeId) -> Option<String> {
-        let times = if cx.sickness.is_out(now, node) { TIMEOUTS_IF_SLOW } else { 1 };
-        let timeout = check_timeout(cx) * times;
+        let times = if cx.verdicts(now).is_out(node) { TIMEOUTS_IF_SLOW } else { 1 };
+        let timeout = check_timeout(cx.view.settings.grace()) * times;
         let Some((_, report)) = self.reports.get(&node).filter(|(at, _)| now - *at < timeout)
         else {
             return Some(format!(

@@ -1,4 +1,4 @@
-//! Which shards have failed, and why. `evidence` has the rule for a worker, and `sickness` finds the
+//! Which shards have failed, and why. [`health`](super::health) has the rule for a worker, and finds the
 //! machines that should hand their shards over.
 //!
 //! One fault should cost one rollback. So once a lost worker has made a rollback certain, the shards
@@ -6,26 +6,21 @@
 //! restarted, has gone silent too or has yet to start, and those that have too few copies left to persist
 //! anything.
 
-mod cut_off;
-mod evidence;
 mod gateways;
-mod sickness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{ShardId, Time};
-use tidemark_proto::{CopyState, CopyStatus, Placement, ShardState, Stage, WorkerId};
+use tidemark_proto::{CopyStatus, Placement, ShardState, Stage, WorkerId};
 
-pub(super) use self::cut_off::CutOffs;
-pub(super) use self::evidence::{Evidence, Excuse};
-pub(super) use self::gateways::{Gateways, check_timeout};
-pub(super) use self::sickness::Sickness;
+pub(super) use self::gateways::Gateways;
 use super::context::Context;
 
 const WENT_SILENT: &str = "went silent";
 const RESTARTED: &str = "restarted";
 const IS_TOO_SLOW: &str = "is too slow to hand its shards over";
+const IS_STRANDED: &str = "cannot reach its copies";
 const HAS_NOT_JOINED: &str = "has not joined";
 /// The one cause that is no fault of the shard's owner.
 pub(super) const LOST_ITS_COPIES: &str = "has too few copies left";
@@ -59,7 +54,7 @@ pub(super) fn failed_shards(cx: &Context, now: Time) -> Vec<(ShardId, &'static s
     let evicted: BTreeSet<_> = on_sick_machines.map(|shard| cx.placement(shard).owner).collect();
     let is_evicted = |shard| {
         evicted.contains(&cx.placement(shard).owner)
-            && (cx.has_well_copy(now, shard) || may_have_well_copy(cx, now, shard))
+            && (cx.verdicts(now).has_well_copy(shard) || may_have_well_copy(cx, now, shard))
     };
     let cause_of = |shard: ShardId| {
         let is_stalled = stalled.contains(&shard);
@@ -77,7 +72,8 @@ pub(super) fn failed_shards(cx: &Context, now: Time) -> Vec<(ShardId, &'static s
             .or(is_abandoned.then_some("could not persist what its predecessor had run"))
             .or(is_stalled.then_some("could not persist its log"))
             .or_else(|| is_evicted(shard).then_some(IS_TOO_SLOW))
-            .or_else(|| has_too_few_copies(cx, shard, &silent).then_some(LOST_ITS_COPIES))
+            .or_else(|| must_leave_its_owner(cx, now, shard).then_some(IS_STRANDED))
+            .or_else(|| has_too_few_copies(cx, now, shard, &silent).then_some(LOST_ITS_COPIES))
     };
     at_risk().filter_map(|shard| Some((shard, cause_of(shard)?))).collect()
 }
@@ -169,12 +165,20 @@ fn absent_workers(cx: &Context, now: Time) -> Vec<WorkerId> {
 /// that is only slow is waited for, however long that takes.
 fn is_on_sick_machine(cx: &Context, now: Time, shard: ShardId) -> bool {
     let owner = cx.view.layout.owner(shard);
-    cx.sickness.is_overdue(now, owner.node)
-        && (cx.sickness.is_cut_off(owner.node)
+    cx.health.sickness.is_overdue(now, owner.node)
+        && (cx.health.sickness.is_cut_off(owner.node)
             || cx.roster.silent_for(now, owner) > cx.view.settings.grace()
             || planted("roll back for slowness"))
         && cx.view.settings.copies > 1
-        && cx.has_well_copy(now, shard)
+        && cx.verdicts(now).has_well_copy(shard)
+}
+
+/// Whether it is stranded, and another node could do better. One that is written to has been evicted as stalled by then.
+fn must_leave_its_owner(cx: &Context, now: Time, shard: ShardId) -> bool {
+    let verdicts = cx.verdicts(now);
+    cx.config.evict_stalled_after.is_some()
+        && verdicts.has_long_been_stranded(shard)
+        && verdicts.has_well_copy(shard)
 }
 
 /// No stay evicts twice. So a shard must not be left behind because its other copies' workers are late
@@ -182,7 +186,7 @@ fn is_on_sick_machine(cx: &Context, now: Time, shard: ShardId) -> bool {
 fn may_have_well_copy(cx: &Context, now: Time, shard: ShardId) -> bool {
     let Placement { owner, copies, .. } = cx.placement(shard);
     let is_lost = |node| cx.roster.is_lost(now, cx.view.layout.worker_on(node, shard));
-    copies.iter().any(|&it| it != *owner && !cx.sickness.is_out(now, it) && !is_lost(it))
+    copies.iter().any(|&it| it != *owner && !cx.verdicts(now).is_out(it) && !is_lost(it))
         && !planted("evict only shards whose copies are prompt")
 }
 
@@ -194,15 +198,20 @@ pub(super) fn blame(cx: &mut Context, now: Time, worker: WorkerId, cause: &str) 
     cx.roster.strike(now, worker);
     let join = cx.roster.workers[&worker].join.as_ref();
     if cause == IS_TOO_SLOW || cx.roster.is_link_slow(worker) {
-        cx.sickness.note_eviction(now, worker.node);
+        cx.health.sickness.note_eviction(now, worker.node);
     } else if let Some(join) = join.filter(|_| cause == WENT_SILENT) {
-        cx.sickness.note_silence(now, &cx.view, worker.node, join.supervisor);
+        cx.health.sickness.note_silence(now, &cx.view, worker.node, join.supervisor);
     }
 }
 
 /// Whether the `silent` workers leave a shard unable to persist. It would hold up every commit until it
 /// was evicted as stalled. Out of service it stays in its owner's memory, and is soon given a new copy.
-fn has_too_few_copies(cx: &Context, shard: ShardId, silent: &BTreeSet<WorkerId>) -> bool {
+fn has_too_few_copies(
+    cx: &Context,
+    now: Time,
+    shard: ShardId,
+    silent: &BTreeSet<WorkerId>,
+) -> bool {
     let may_evict = !silent.is_empty()
         && cx.config.evict_stalled_after.is_some()
         && !planted("wait for a shard with too few copies");
@@ -210,7 +219,9 @@ fn has_too_few_copies(cx: &Context, shard: ShardId, silent: &BTreeSet<WorkerId>)
     state.is_some_and(|ShardState { stage, is_read_only, copies, .. }| {
         let is_gone = |it: &CopyStatus| silent.contains(&cx.view.layout.worker_on(it.node, shard));
         // One that is only opening again, as after a restart of its worker, will soon count.
-        let is_left = |it: &&CopyStatus| !is_gone(it) && !matches!(it.state, CopyState::Failed(_));
+        let is_left = |it: &&CopyStatus| {
+            !is_gone(it) && cx.verdicts(now).copy_fault(shard, it.node).is_none()
+        };
         *stage == Stage::Serving
             && !is_read_only
             && copies.iter().any(is_gone)
@@ -254,11 +265,4 @@ fn awaits_dead_replica_host(cx: &Context, now: Time, shard: ShardId) -> bool {
     let is_new = now - cx.since < cx.view.settings.grace();
     let is_freed = |node| cx.roster.is_being_freed(now, cx.view.layout.worker_on(node, shard));
     others.any(|&node| is_new || is_freed(node))
-}
-
-/// The higher, if two are in the middle.
-pub(super) fn median<T: Copy + Default + Ord>(values: impl Iterator<Item = T>) -> T {
-    let mut values: Vec<_> = values.collect();
-    values.sort_unstable();
-    values.get(values.len() / 2).copied().unwrap_or_default()
 }

@@ -5,10 +5,9 @@ use std::time::Duration;
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{Phase, Stage, WorkerId};
 
-use super::ailing::Ailments;
 use super::moves::Moves;
-use super::reach::Complaints;
 use crate::leader::context::Context;
+use crate::leader::health::Exclusion;
 
 /// How long a node may be away before its copies are rebuilt elsewhere.
 pub(super) const REBUILD_AFTER: Duration = Duration::from_secs(5);
@@ -33,13 +32,13 @@ pub(super) struct Tally {
     pub is_awaited: bool,
     /// By its own word, its disk has stopped for now.
     pub is_disk_stalled: bool,
-    /// Gateways on other nodes cannot reach it, so its shards are to move away.
-    pub is_unreachable: bool,
-    /// One other node cannot reach it, so it is to have no shards while the rest have room.
-    pub is_avoided: bool,
+    /// By its own word, a load might hang on its disk.
+    pub is_disk_in_doubt: bool,
+    /// Why it is outside the core, if some node inside can take shards.
+    pub exclusion: Option<Exclusion>,
     /// Its disk has lately failed a copy, and no drain has to make do with it.
     pub is_shunned: bool,
-    /// It has lately been [sick](crate::leader::sickness), and some other node can take shards.
+    /// It has lately been [sick](crate::leader::health), and some other node can take shards.
     pub is_sick: bool,
     /// With one copy, a shard of its own has not loaded. If its disk is the wrong one, whatever
     /// moved there would be gone once its own was put back.
@@ -53,7 +52,11 @@ impl Tally {
 
     /// Whether shards may move to it.
     pub fn is_taker(self) -> bool {
-        self.is_willing && !self.is_shunned && !self.may_have_wrong_disk
+        self.is_willing
+            && !self.is_shunned
+            && !self.may_have_wrong_disk
+            && !self.is_disk_in_doubt
+            && self.exclusion.is_none()
     }
 }
 
@@ -61,14 +64,8 @@ impl Tally {
 pub(super) struct Census(Vec<Tally>);
 
 impl Census {
-    pub fn take(
-        cx: &Context,
-        ailments: &Ailments,
-        complaints: &Complaints,
-        moves: &Moves,
-        now: Time,
-    ) -> Census {
-        let layout = &cx.view.layout;
+    pub fn take(cx: &Context, moves: &Moves, now: Time) -> Census {
+        let (layout, verdicts) = (&cx.view.layout, cx.verdicts(now));
         let ids = layout.nodes.last_key_value().map_or(0, |(last, _)| usize::from(last.0) + 1);
         let mut census = Census(vec![Tally::default(); ids]);
         for placement in &layout.shards {
@@ -100,31 +97,33 @@ impl Census {
             let mut workers =
                 (0..record.workers.len() as u16).map(|index| WorkerId { node, index });
             let tally = census.of(node);
-            tally.is_going = record.is_draining
-                || workers.clone().any(|worker| cx.roster.silent_for(now, worker) > REBUILD_AFTER);
+            tally.is_going = is_going(cx, now, node);
             tally.is_awaited = !tally.is_going
                 && workers
                     .clone()
                     .all(|it| cx.roster.silent_for(now, it) > cx.view.settings.grace());
-            tally.is_unreachable =
-                workers.clone().any(|worker| complaints.is_unreachable(cx, worker));
-            tally.is_disk_stalled = cx.roster.workers_of(node).any(|it| it.is_disk_stalled);
-            tally.is_avoided = complaints.is_avoided(node);
+            tally.is_disk_in_doubt = verdicts.is_disk_in_doubt(node);
+            tally.is_disk_stalled =
+                tally.is_disk_in_doubt || cx.roster.workers_of(node).any(|it| it.is_disk_stalled);
             tally.is_willing = !record.is_draining
-                && !tally.is_unreachable
                 && workers.all(|worker| {
                     cx.roster.is_up(now, layout, worker)
                         && cx.roster.has_sat_out(now, worker, penalty_times)
                 });
         }
-        if !is_draining || census.takers().any(|(node, _)| !ailments.is_shunned(now, node)) {
+        if !is_draining || census.takers().any(|(node, _)| !verdicts.is_shunned(node)) {
             for &node in layout.nodes.keys() {
-                census.of(node).is_shunned = ailments.is_shunned(now, node);
+                census.of(node).is_shunned = verdicts.is_shunned(node);
             }
         }
-        if census.takers().any(|(node, _)| !cx.sickness.is_out(now, node)) {
+        if census.takers().any(|(node, _)| verdicts.exclusion(node).is_none()) {
             for &node in layout.nodes.keys() {
-                census.of(node).is_sick = cx.sickness.is_out(now, node);
+                census.of(node).exclusion = verdicts.exclusion(node);
+            }
+        }
+        if census.takers().any(|(node, _)| !verdicts.is_sick(node)) {
+            for &node in layout.nodes.keys() {
+                census.of(node).is_sick = verdicts.is_sick(node);
             }
         }
         for (&shard, &to) in &moves.planned {
@@ -132,13 +131,6 @@ impl Census {
             census.of(to).incoming += 1;
         }
         census
-    }
-
-    /// How many of these nodes shards may move to. One that is only briefly away counts.
-    pub fn count_takers(&self, nodes: impl Iterator<Item = NodeId>) -> usize {
-        let is_taker =
-            |it: Tally| !it.is_going && !it.is_unreachable && !it.is_shunned && !it.is_sick;
-        nodes.filter(|&node| is_taker(self.get(node))).count()
     }
 
     pub fn get(&self, node: NodeId) -> Tally {
@@ -168,4 +160,11 @@ impl Census {
     pub fn trusted_takers(&self) -> impl Iterator<Item = (NodeId, Tally)> + '_ {
         self.takers().filter(|(_, tally)| !tally.is_sick)
     }
+}
+
+/// Whether the node is draining, or has been away for long.
+pub(super) fn is_going(cx: &Context, now: Time, node: NodeId) -> bool {
+    let record = &cx.view.layout.nodes[&node];
+    let mut workers = (0..record.workers.len() as u16).map(|index| WorkerId { node, index });
+    record.is_draining || workers.any(|worker| cx.roster.silent_for(now, worker) > REBUILD_AFTER)
 }

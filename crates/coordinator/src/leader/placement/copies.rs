@@ -4,8 +4,9 @@
 //! A node that is away has a few seconds to come back before its copies are made again. A shard that
 //! cannot serve without one of them does not wait for that.
 //!
-//! A commit needs [two zones](tidemark_proto::CopyQuorum). If only one has working machines to keep the
-//! shard, it goes on in that zone, until a copy in another holds all that is committed.
+//! A commit needs [two zones](tidemark_proto::CopyQuorum). If every machine of the others is
+//! [lost](crate::leader::health), the shard goes on in one zone, until a copy in another holds all that is committed.
+//! Otherwise its last copy in a second zone is never removed, however long that fails.
 
 use std::collections::BTreeMap;
 
@@ -13,11 +14,11 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{Change, Copies, CopyState, CopyStatus, Phase, Revision, Stage};
 
-use super::ailing::Ailments;
 use super::census::{Census, Tally};
 use super::moves::Moves;
 use super::spread::Misfit;
 use crate::leader::context::Context;
+use crate::leader::health::{CopyFault, Exclusion};
 
 pub(super) const MAX_COPIES: usize = 8;
 
@@ -33,16 +34,16 @@ impl CopyPlacer {
     pub fn review(
         &mut self,
         cx: &mut Context,
-        ailments: &Ailments,
         moves: &Moves,
         now: Time,
         shard: ShardId,
         census: &mut Census,
     ) {
         let (placement, full) = (cx.placement(shard), cx.view.settings.full_copies());
+        let verdicts = cx.verdicts(now);
         let mut going = lost_and_needed(cx, now, shard);
         let is_going =
-            |node: &NodeId| census.get(*node).is_going || ailments.is_condemned(shard, *node);
+            |node: &NodeId| census.get(*node).is_going || verdicts.is_condemned(shard, *node);
         going.retain(|node| !is_going(node));
         let is_node_going =
             !going.is_empty() || placement.copies.iter().any(|&node| census.get(node).is_going);
@@ -67,7 +68,8 @@ impl CopyPlacer {
         let lacks_a_zone = staying.len() >= cx.view.settings.copies
             && !span_zones(cx, staying.iter())
             && cx.view.zones.are_enough_among(cx.view.layout.nodes.keys().copied());
-        let is_wanted = |node| staying.len() < full || !cx.domains.share_a_zone(node, staying[0]);
+        let adds_a_zone = |node| lacks_a_zone && !cx.domains.share_a_zone(node, staying[0]);
+        let is_wanted = |node| staying.len() < full || adds_a_zone(node);
         if (staying.len() < full || lacks_a_zone)
             && (full > 1 || is_stranded)
             && placement.copies.len() < MAX_COPIES
@@ -76,13 +78,22 @@ impl CopyPlacer {
             let others = census
                 .willing()
                 .filter(|&(node, _)| !placement.copies.contains(&node) && is_wanted(node));
-            // One bad disk is not traded for another, but it may stand in for a lost node.
+            // One bad disk is not traded for another, but it may stand in for a lost node or zone.
             let others = others.filter(|&(node, tally)| {
-                (!tally.is_shunned || is_node_going) && !ailments.is_condemned(shard, node)
+                (!tally.is_shunned || is_node_going || adds_a_zone(node))
+                    && verdicts.may_host(placement.owner, node)
+                    && !verdicts.is_condemned(shard, node)
             });
             let owner = moves.target_of(shard).unwrap_or(placement.owner);
             let cost = |&(node, it): &(NodeId, Tally)| {
-                (it.is_shunned, Misfit::of(cx, census, node, owner, &staying), it.kept())
+                let is_left_out = it.exclusion > Some(Exclusion::Avoided);
+                (
+                    lacks_a_zone && !adds_a_zone(node),
+                    it.is_shunned,
+                    is_left_out,
+                    Misfit::of(cx, census, node, owner, &staying),
+                    it.kept(),
+                )
             };
             if cx.roster.is_up(now, &cx.view.layout, cx.view.layout.owner(shard))
                 && let Some((node, _)) = others.min_by_key(cost)
@@ -91,7 +102,7 @@ impl CopyPlacer {
                 return cx.update(shard, |placement| placement.copies.push(node));
             }
         }
-        review_zones(cx, ailments, now, shard, lacks_a_zone);
+        review_zones(cx, now, shard, staying.first().copied().filter(|_| lacks_a_zone));
         self.retire_spare_copy(cx, moves, now, shard, (&going, &staying), census);
     }
 
@@ -130,14 +141,18 @@ impl CopyPlacer {
                     && (!census.get(**held).is_disk_stalled || planted("retire a stand-in"))
             };
             // Under load a sound copy may always be a few blocks short of what is committed.
-            let keeps_up = |it: &&CopyStatus| it.state == CopyState::Current && it.late_bytes == 0;
+            let keeps_up = |it: &&CopyStatus| {
+                cx.verdicts(now).is_current(shard, it.node) && it.late_bytes == 0
+            };
             let sound =
                 state.copies.iter().filter(|it| state.holders.contains(&it.node) || keeps_up(it));
             let sound = sound.map(|it| &it.node).filter(stays);
             let is_spare = |node: &NodeId| {
                 let holders = state.holders.iter().filter(stays).filter(|held| *held != node);
                 *node != placement.owner
-                    && holders.count() >= cx.view.settings.copies
+                    && holders.clone().count() >= cx.view.settings.copies
+                    && (cx.copy_quorum(shard).is_met_by(holders.copied())
+                        || cx.verdicts(now).working_outside(placement.owner).next().is_none())
                     && sound.clone().filter(|held| *held != node).count() >= full
             };
             let urgency = |&node: &NodeId| {
@@ -165,28 +180,25 @@ fn span_zones<'a>(cx: &Context, mut nodes: impl Iterator<Item = &'a NodeId>) -> 
     nodes.next().is_some_and(|&first| nodes.any(|&it| !cx.domains.share_a_zone(first, it)))
 }
 
-/// Lets a shard commit in one zone, or ends that. If it `lacks_a_zone`, the copies that are staying are
-/// all in one, and no other can be added.
-fn review_zones(
-    cx: &mut Context,
-    ailments: &Ailments,
-    now: Time,
-    shard: ShardId,
-    lacks_a_zone: bool,
-) {
+/// Lets a shard commit in one zone, or ends that. `only` is one of the copies that are staying, if they are all in
+/// one zone and no other can be added.
+fn review_zones(cx: &mut Context, now: Time, shard: ShardId, only: Option<NodeId>) {
     let (placement, was_alone) = (cx.placement(shard), cx.view.in_one_zone.contains(&shard));
+    let verdicts = cx.verdicts(now);
     // One on a node that is only draining still does.
     let works = |node: &&NodeId| {
         placement.copies.contains(node)
             && placement.retiring != Some(**node)
             && cx.roster.is_up(now, &cx.view.layout, cx.view.layout.worker_on(**node, shard))
-            && !ailments.is_condemned(shard, **node)
+            && !verdicts.is_condemned(shard, **node)
     };
     let is_alone = if was_alone {
         let holders = cx.heard[shard.index()].state.iter().flat_map(|state| &state.holders);
         !span_zones(cx, holders.filter(works).filter(|&&it| cx.vouched_state(shard, it).is_some()))
+            // A zone that is back across a broken path would never be given the log.
+            && verdicts.working_outside(placement.owner).all(|it| !verdicts.is_path_broken((placement.owner, it)))
     } else {
-        lacks_a_zone
+        only.is_some_and(|it| verdicts.working_outside(it).next().is_none())
             && cx.roster.is_up(now, &cx.view.layout, cx.view.layout.owner(shard))
             && !span_zones(cx, placement.copies.iter().filter(works))
     };
@@ -196,13 +208,23 @@ fn review_zones(
     }
 }
 
-/// The copies on lost machines, if the shard is out of service and cannot return with the rest alone.
+/// The copies that do not work, if the shard is out of service or stranded, and the rest alone are too few.
 fn lost_and_needed(cx: &Context, now: Time, shard: ShardId) -> Copies {
-    let (placement, needed) = (cx.placement(shard), cx.view.settings.copies);
-    if !matches!(placement.phase, Phase::Loading(_)) || needed == 1 {
+    let (placement, verdicts) = (cx.placement(shard), cx.verdicts(now));
+    let is_waiting = matches!(placement.phase, Phase::Loading(_)) || verdicts.is_stranded(shard);
+    if !is_waiting || cx.view.settings.copies == 1 {
         return Copies::new();
     }
-    let is_lost = |node: &NodeId| cx.roster.is_lost(now, cx.view.layout.worker_on(*node, shard));
+    let is_lost = |&node: &NodeId| match verdicts.copy_fault(shard, node) {
+        _ if cx.roster.is_lost(now, cx.view.layout.worker_on(node, shard)) => true,
+        // Then it is the shard that moves.
+        Some(CopyFault::Path) => {
+            !verdicts.is_out(placement.owner) || !verdicts.has_well_copy(shard)
+        }
+        Some(CopyFault::Disk) => true,
+        // It may only be about to be refilled.
+        Some(CopyFault::Reported) | None => false,
+    };
     let lost: Copies = placement.copies.iter().copied().filter(is_lost).collect();
     let left = placement.copies.iter().copied().filter(|node| !lost.contains(node));
     let is_short = !cx.copy_quorum(shard).is_met_by(left);

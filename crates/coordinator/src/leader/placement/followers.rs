@@ -40,13 +40,16 @@ pub(super) struct Followers {
 /// The node that has a shard in memory as a follower, and is fit to take it over.
 pub(in crate::leader) fn warm_node(cx: &Context, now: Time, shard: ShardId) -> Option<NodeId> {
     let (layout, placement) = (&cx.view.layout, cx.placement(shard));
+    let verdicts = cx.verdicts(now);
     let is_warm = |&node: &NodeId| {
         let worker = layout.worker_on(node, shard);
         node != placement.owner
             && matches!(cx.following(worker, shard), Some(Following::Warm(_) | Following::Behind))
             && cx.is_fit(now, worker)
             && !layout.nodes[&node].is_draining
-            && !cx.sickness.is_out(now, node)
+            && !verdicts.is_out(node)
+            && verdicts.copy_fault(shard, node).is_none()
+            && verdicts.may_own(shard, node)
     };
     placement.copies.iter().copied().find(is_warm).filter(|_| !planted("fail over to any copy"))
 }
@@ -86,7 +89,7 @@ impl Followers {
         for (shard, to) in moves.followed() {
             let owner = layout.owner(shard);
             if self.chosen.get(&shard).is_none_or(|(worker, _)| worker.node == to)
-                && may_follow(cx, census, shard, owner.node)
+                && may_follow(cx, census, now, shard, owner.node)
                 && cx.memory_of(now, owner).is_some_and(|it| it.used_bytes >= least_bytes)
             {
                 self.chosen.extend(layout.member(owner).map(|member| (shard, (owner, member))));
@@ -111,7 +114,7 @@ impl Followers {
             let owners_memory = cx.memory_of(now, layout.owner(shard));
             layout.member(worker) == Some(member)
                 && layout.worker_on(worker.node, shard) == worker
-                && may_follow(cx, census, shard, worker.node)
+                && may_follow(cx, census, now, shard, worker.node)
                 && !cx.roster.is_lost(now, worker)
                 && (placement.phase != Phase::Serving
                     || cx.heard[shard.index()].state.is_none()
@@ -156,15 +159,12 @@ impl Followers {
             let needed_bytes = state.memory_bytes + state.memory_bytes / HEADROOM_DIVISOR;
             let is_able = |&worker: &WorkerId| {
                 let (node, tally) = (worker.node, census.get(worker.node));
-                may_follow(cx, census, shard, node)
+                may_follow(cx, census, now, shard, node)
                     && tally.is_taker()
                     && !tally.is_sick
                     && !self.resting_until.contains_key(&worker)
                     && cx.followed_by(worker).is_some_and(|it| it.free_bytes > needed_bytes)
-                    && state
-                        .copies
-                        .iter()
-                        .any(|it| it.node == node && it.state == CopyState::Current)
+                    && cx.verdicts(now).is_current(shard, node)
             };
             let cost = |worker: &WorkerId| {
                 let is_near = cx.view.zones.are_shared(placement.owner, worker.node);
@@ -210,13 +210,14 @@ impl Followers {
     }
 }
 
-fn may_follow(cx: &Context, census: &Census, shard: ShardId, node: NodeId) -> bool {
+fn may_follow(cx: &Context, census: &Census, now: Time, shard: ShardId, node: NodeId) -> bool {
     let placement = cx.placement(shard);
     let owner = if let Phase::Leaving { to } = placement.phase { to } else { placement.owner };
     node != owner
         && placement.copies.contains(&node)
         && placement.retiring != Some(node)
         && !census.get(node).is_going
+        && !cx.verdicts(now).is_condemned(shard, node)
 }
 
 /// Of the followers that have been chosen.

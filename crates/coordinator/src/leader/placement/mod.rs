@@ -5,21 +5,20 @@
 //!
 //! This file admits and dismisses workers, and finds an owner for each shard that is out of service.
 //! Shards that serve are sent to other nodes by `moves`, and to other workers of their node by
-//! `balance`. `copies` places their logs, away from the disks that `ailing` has condemned,
+//! `balance`. `copies` places their logs, away from those that are condemned,
 //! and `spread` keeps them in different zones and evenly shared.
 //! `room` relieves workers that are nearly full, and `stand_ins` shards whose disks have stalled.
 //! `followers` keeps shards in memory on a second machine.
-//! `reach` finds the nodes that gateways cannot reach, and `problems` says what is wrong with a shard.
+//! `exclusions` keeps nodes with broken paths out while there is room, and `problems` says what is wrong with a shard.
 
-mod ailing;
 mod balance;
 mod census;
 mod copies;
+mod exclusions;
 mod followers;
 mod losses;
 mod moves;
 pub(super) mod problems;
-mod reach;
 mod room;
 mod spread;
 mod stand_ins;
@@ -33,7 +32,6 @@ use tidemark_proto::{
     Change, Copies, CopyState, Links, MigrationTarget, Phase, Placement, Stage, WorkerId,
 };
 
-use self::ailing::Ailments;
 pub(super) use self::balance::Balance;
 use self::census::{Census, REBUILD_AFTER};
 use self::copies::CopyPlacer;
@@ -42,7 +40,6 @@ pub(super) use self::followers::warm_node;
 use self::losses::LoadFailures;
 use self::moves::Moves;
 use self::problems::Problems;
-use self::reach::Complaints;
 use self::room::Room;
 use self::spread::Spread;
 use self::stand_ins::StandIns;
@@ -53,6 +50,8 @@ use super::stops::is_in_service;
 /// How long a load may make no progress before another copy is tried. It doubles with each attempt,
 /// since some steps show none, such as sorting a large set.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(4);
+/// The same, if its node says that its disk hangs. Each other copy is then tried once.
+const HUNG_LOAD_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_LOAD_DOUBLINGS: u32 = 6;
 /// Among a thousand workers, it takes seconds just to tell everyone what to load.
 const LOAD_TIMEOUT_GATHERINGS: u32 = 1000;
@@ -81,6 +80,7 @@ impl Attempt {
         nodes: impl Iterator<Item = NodeId>,
         warm: Option<NodeId>,
         census: &Census,
+        is_able: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         nodes.min_by_key(|node| {
             let tally = census.get(*node);
@@ -88,9 +88,11 @@ impl Attempt {
             let is_cold = Some(*node) != warm;
             (
                 self.tried.contains(node),
+                !is_able(*node),
                 tally.is_going,
                 is_cold,
                 is_behind,
+                tally.exclusion,
                 tally.is_sick,
                 tally.owned,
             )
@@ -102,8 +104,6 @@ impl Attempt {
 pub(super) struct Placer {
     attempts: BTreeMap<ShardId, Attempt>,
     failures: LoadFailures,
-    ailments: Ailments,
-    pub complaints: Complaints,
     pub moves: Moves,
     pub balance: Balance,
     copies: CopyPlacer,
@@ -114,28 +114,24 @@ pub(super) struct Placer {
 }
 
 impl Placer {
-    pub fn review_complaints(&mut self, cx: &Context, now: Time) {
-        self.complaints.review(cx, &self.ailments, &self.moves, now);
-    }
-
     /// `stops_allow` is whether the witnesses and a leader stay, without which no shard enters service.
     pub fn review(&mut self, cx: &mut Context, now: Time, stops_allow: bool, links: &mut Links) {
-        self.ailments.review(cx, now);
-        let mut census = Census::take(cx, &self.ailments, &self.complaints, &self.moves, now);
+        let (health, facts) = cx.health_and_facts(now);
+        health.review_copies(facts);
+        exclusions::review(cx, &self.moves, now);
+        let mut census = Census::take(cx, &self.moves, now);
         self.review_shards(cx, now, stops_allow, &mut census);
         self.followers.review(cx, &self.moves, &census, now, links);
-        let Placer { failures, ailments, complaints, moves, balance, .. } = self;
+        let Placer { failures, moves, balance, .. } = self;
         let is_sound = |cx: &Context, shard| {
-            Problems { cx, failures, ailments, complaints, moves, stops_allow }
-                .of(now, shard)
-                .is_none()
+            Problems { cx, failures, moves, stops_allow }.of(now, shard).is_none()
         };
         balance.review(cx, moves, now, is_sound);
     }
 
     pub fn problems<'a>(&'a self, cx: &'a Context, stops_allow: bool) -> Problems<'a> {
-        let Placer { failures, ailments, complaints, moves, .. } = self;
-        Problems { cx, failures, ailments, complaints, moves, stops_allow }
+        let Placer { failures, moves, .. } = self;
+        Problems { cx, failures, moves, stops_allow }
     }
 
     fn review_shards(
@@ -146,7 +142,7 @@ impl Placer {
         census: &mut Census,
     ) {
         dismiss_drained(cx, now, census);
-        self.moves.plan(cx, &self.complaints, &mut self.room, now, census);
+        self.moves.plan(cx, &mut self.room, now, census);
         self.room.relieve(cx, &mut self.moves, now, census);
         let may_be_a_copy = may_be_a_copy(cx);
         for shard in ShardId::all(cx.view.settings.shards) {
@@ -162,13 +158,13 @@ impl Placer {
                     self.review_loading(cx, now, shard, may_be_a_copy, stops_allow, census)
                 }
                 Phase::Serving | Phase::Leaving { .. } => {
-                    self.moves.review(cx, &self.ailments, now, shard, census)
+                    self.moves.review(cx, &mut self.room, now, shard, census)
                 }
             }
-            self.copies.review(cx, &self.ailments, &self.moves, now, shard, census);
+            self.copies.review(cx, &self.moves, now, shard, census);
         }
         self.stand_ins.review(cx, now, census);
-        self.spread.review(cx, &self.ailments, &self.moves, now, census);
+        self.spread.review(cx, &self.moves, now, census);
     }
 
     /// Takes a shard out of service, if it is in, and gives it to `owner` under a new epoch.
@@ -356,11 +352,13 @@ impl Placer {
         let stage = cx.heard[shard.index()].state.as_ref().map(|state| &state.stage);
         let is_up = roster.is_up(now, layout, worker);
         let has_sat_out = roster.has_sat_out(now, worker, 1);
-        // A sick machine gets the shard only if the others have been tried.
-        let is_last_resort = census.get(worker.node).is_sick
+        let (verdicts, state) = (cx.verdicts(now), cx.heard[shard.index()].state.as_ref());
+        // A machine that is sick, or on which it is stranded, gets the shard only if the others have been tried.
+        let is_last_resort = (census.get(worker.node).is_sick
+            || (verdicts.is_out(worker.node) && verdicts.is_stranded(shard)))
             && self.attempts.get(&shard).is_none_or(|attempt| attempt.tried.is_empty())
             && cx.view.settings.copies > 1
-            && cx.has_well_copy(now, shard);
+            && verdicts.has_well_copy(shard);
         if stage == Some(&Stage::Loaded) && is_up && has_sat_out && !is_last_resort {
             // Until the fence, an owner that was given up on may still answer reads under its lease.
             let frontier = &cx.view.frontier;
@@ -392,17 +390,36 @@ impl Placer {
         let is_hopeless = matches!(stage, Some(Stage::Unloadable(_)))
             || roster.is_lost(now, worker)
             || attempt.restarts > MAX_LOAD_RESTARTS;
-        if !(is_hopeless || is_stopping || is_slow || !has_sat_out || is_last_resort) {
+        // One that lists its copies has loaded.
+        let in_memory = state.filter(|it| !it.copies.is_empty());
+        let is_hung = in_memory.is_none()
+            && verdicts.is_disk_in_doubt(worker.node)
+            && now - attempt.since.max(worked_at) > HUNG_LOAD_TIMEOUT;
+        let must_leave = is_hopeless || is_stopping || !has_sat_out;
+        if !(must_leave || is_slow || is_hung || is_last_resort) {
             return;
         }
+        // A shard that only waits for its copies gains nothing by going to one that is empty, or no better off.
+        let is_no_better = |node: NodeId| {
+            let mut copies = in_memory.iter().flat_map(|it| &it.copies);
+            !verdicts.may_own(shard, node)
+                || copies.any(|it| it.node == node && it.state == CopyState::Refilling)
+        };
         let is_candidate = |node: &NodeId| {
             let other = layout.worker_on(*node, shard);
             *node != placement.owner
                 && roster.is_up(now, layout, other)
                 && roster.has_sat_out(now, other, 1)
+                && (must_leave || in_memory.is_none() || !is_no_better(*node))
+                && (must_leave
+                    || is_slow
+                    || is_last_resort
+                    || !(attempt.tried.contains(node) || is_no_better(*node)))
         };
         let candidates = placement.copies.iter().copied().filter(is_candidate);
-        let Some(next) = attempt.best_of(candidates, warm_node(cx, now, shard), census) else {
+        let Some(next) = attempt.best_of(candidates, warm_node(cx, now, shard), census, |it| {
+            verdicts.may_own(shard, it)
+        }) else {
             return;
         };
         if attempt.tried.contains(&next) {
@@ -426,7 +443,8 @@ fn instead_of_short_copy(cx: &Context, now: Time, shard: ShardId, node: NodeId) 
     // Only an adopter names no holders beside copies that are current.
     let state = cx.heard[shard.index()].state.as_ref().filter(|it| it.holders.is_empty())?;
     state.copies.iter().find(|it| it.node == node && it.state == CopyState::Refilling)?;
-    let current = state.copies.iter().filter(|it| it.state == CopyState::Current).map(|it| it.node);
+    let current =
+        state.copies.iter().map(|it| it.node).filter(|&it| cx.verdicts(now).is_current(shard, it));
     let mut fit = current.filter(|&it| cx.is_fit(now, cx.view.layout.worker_on(it, shard)));
     fit.next().filter(|_| !planted("load from an adopter's short copy"))
 }

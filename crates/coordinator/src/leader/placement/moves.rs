@@ -1,5 +1,5 @@
 //! Moving a shard that serves to another node, with no rollback: to empty a node that drains, to
-//! even the nodes out, to [make room](super::room), or to get away from a bad disk or a sick machine.
+//! even the nodes out, to [make room](super::room), or to get away from a bad disk, a sick machine or broken paths.
 //!
 //! The new owner is first made a copy, and *follows* that in memory while the old one still serves.
 //! The old one then stops, waits until all that it ran is committed and held by the new one, and
@@ -13,12 +13,12 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{Following, Phase, Stage};
 
-use super::ailing::Ailments;
 use super::balance::FOLLOW_TIMEOUT;
 use super::census::Census;
-use super::reach::Complaints;
+use super::exclusions::fits_on;
 use super::room::Room;
 use crate::leader::context::Context;
+use crate::leader::health::Exclusion;
 
 /// How long a shard may refuse requests while it waits to be handed over.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,18 +52,9 @@ impl Moves {
     }
 
     /// Empties draining nodes, and evens out the rest as far as their memory allows.
-    pub(super) fn plan(
-        &mut self,
-        cx: &Context,
-        complaints: &Complaints,
-        room: &mut Room,
-        now: Time,
-        census: &mut Census,
-    ) {
+    pub(super) fn plan(&mut self, cx: &Context, room: &mut Room, now: Time, census: &mut Census) {
         let layout = &cx.view.layout;
-        let may_avoid = census.trusted_takers().any(|(node, _)| !complaints.is_avoided(node));
-        let avoided: Vec<_> =
-            layout.nodes.keys().filter(|&&it| may_avoid && complaints.is_avoided(it)).collect();
+        let are_any_excluded = layout.nodes.keys().any(|&it| census.get(it).exclusion.is_some());
         // A move pauses its shard, and the shares would change again if that node came back.
         let may_even_out = layout.nodes.keys().all(|&node| !census.get(node).is_awaited);
         // A shard that is failing over is the one to send back, once it serves. Until then the shares
@@ -82,15 +73,15 @@ impl Moves {
         let unsettled: BTreeSet<_> =
             unsettled.flat_map(|shard| cx.placement(shard).copies.iter().copied()).collect();
         loop {
-            let is_open = |node: &NodeId| !avoided.contains(&node) && !room.crowded.contains(node);
-            let takers = || census.trusted_takers().filter(|(node, _)| is_open(node));
+            let takers =
+                || census.trusted_takers().filter(|(node, _)| !room.crowded.contains(node));
             let free = takers().filter(|(_, tally)| tally.incoming < MAX_MOVES_TO_A_NODE);
             let Some((to, emptiest)) = free.min_by_key(|(_, tally)| tally.owned) else { return };
             if takers().any(|(_, tally)| tally.owned < emptiest.owned) {
                 return;
             }
             let is_draining = |node: NodeId| layout.nodes[&node].is_draining;
-            let must_empty = |node: NodeId| is_draining(node) || census.get(node).is_unreachable;
+            let is_needed = |node: NodeId| census.get(node).exclusion == Some(Exclusion::Needed);
             let has_surplus = |node: NodeId| {
                 let tally = census.get(node);
                 (may_even_out
@@ -99,12 +90,12 @@ impl Moves {
                     && (!(unsettled.contains(&node) || unsettled.contains(&to))
                         || planted("even out during a failover"))
                     && tally.owned > emptiest.owned + 1)
-                    || (tally.owned > 0 && (must_empty(node) || avoided.contains(&&node)))
+                    || (tally.owned > 0 && (is_draining(node) || tally.exclusion.is_some()))
             };
             if !layout.nodes.keys().any(|&node| has_surplus(node)) {
                 return;
             }
-            let fits = complaints.fits_on(cx, self, to);
+            let fits = are_any_excluded.then(|| fits_on(cx, self, to));
             let is_movable = |shard: &ShardId| {
                 let placement = cx.placement(*shard);
                 placement.phase == Phase::Serving
@@ -112,7 +103,6 @@ impl Moves {
                     && placement.migration_target.is_none()
                     && has_surplus(placement.owner)
                     && !self.planned.contains_key(shard)
-                    && (avoided.is_empty() || must_empty(placement.owner) || fits(*shard))
             };
             // Best of all is a shard going back to the node that it was founded on.
             let merit = |shard: &ShardId| {
@@ -129,11 +119,16 @@ impl Moves {
                 return;
             }
             let levels = room.levels(cx, self, now);
-            let has_room = |&shard: &ShardId| {
-                let from = layout.owner(shard);
-                must_empty(from.node) || levels.allow(shard, from, layout.worker_on(to, shard))
+            let is_allowed = |&shard: &ShardId| {
+                let (from, target) = (layout.owner(shard), layout.worker_on(to, shard));
+                let has_room = match is_needed(from.node) {
+                    _ if is_draining(from.node) => true,
+                    true => levels.fit(shard, target),
+                    false => levels.allow(shard, from, target) && fits.iter().all(|it| it(shard)),
+                };
+                has_room && may_move(cx, now, shard, to)
             };
-            match movable.filter(has_room).max_by_key(merit) {
+            match movable.filter(is_allowed).max_by_key(merit) {
                 Some(shard) => self.begin(shard, cx.placement(shard).owner, to, census),
                 None => _ = room.crowded.insert(to),
             }
@@ -144,14 +139,15 @@ impl Moves {
     pub(super) fn review(
         &mut self,
         cx: &mut Context,
-        ailments: &Ailments,
+        room: &mut Room,
         now: Time,
         shard: ShardId,
         census: &mut Census,
     ) {
         let placement = cx.placement(shard);
         if let Phase::Leaving { to } = placement.phase {
-            let is_unsafe = census.get(to).may_have_wrong_disk && to != placement.owner;
+            let is_unsafe = to != placement.owner
+                && (census.get(to).may_have_wrong_disk || !cx.verdicts(now).may_own(shard, to));
             let since = *self.leaving_since.entry(shard).or_insert(now);
             if !census.of(to).is_willing || is_unsafe || now - since > LEAVE_TIMEOUT {
                 reached("coordinator: calls off a move");
@@ -161,13 +157,12 @@ impl Moves {
             return;
         }
         let Some(to) = self.target_of(shard) else {
-            return self.plan_escape(cx, ailments, shard, census);
+            return self.plan_escape(cx, room, now, shard, census);
         };
         let target = census.get(to);
-        if !target.is_willing
-            || target.is_shunned
-            || target.may_have_wrong_disk
-            || (target.is_sick && !ailments.is_condemned(shard, placement.owner))
+        if !target.is_taker()
+            || !may_move(cx, now, shard, to)
+            || (target.is_sick && !cx.verdicts(now).is_condemned(shard, placement.owner))
         {
             self.forget(shard);
         } else if !placement.copies.contains(&to) {
@@ -182,7 +177,7 @@ impl Moves {
             let (since, outrun_at) = *self.followed_since.entry(shard).or_insert(begun);
             if matches!(cx.following(worker, shard), Some(Following::Warm(_) | Following::GivenUp))
                 || offset > outrun_at
-                || cx.sickness.must_hurry(now, placement.owner)
+                || cx.health.sickness.must_hurry(now, placement.owner)
                 || now - since.max(cx.roster.worked_at(worker)) > FOLLOW_TIMEOUT
                 || planted("move with no follower")
             {
@@ -202,42 +197,55 @@ impl Moves {
     fn plan_escape(
         &mut self,
         cx: &Context,
-        ailments: &Ailments,
+        room: &mut Room,
+        now: Time,
         shard: ShardId,
         census: &mut Census,
     ) {
-        let placement = cx.placement(shard);
-        if census.get(placement.owner).is_sick && cx.view.settings.copies > 1 {
-            let is_sound = |&node: &NodeId| {
-                let (tally, is_retiring) = (census.get(node), placement.retiring == Some(node));
-                tally.is_taker()
-                    && !tally.is_sick
-                    && !is_retiring
-                    && !ailments.is_condemned(shard, node)
-            };
-            let sound = placement.copies.iter().copied().filter(is_sound);
-            if let Some(to) = sound.min_by_key(|&node| census.get(node).owned) {
-                reached("coordinator: moves a shard off a sick machine");
-                census.transfer(placement.owner, to);
-                self.planned.insert(shard, to);
-                return;
-            }
-        }
-        if !ailments.is_condemned(shard, placement.owner) || placement.retiring.is_some() {
+        let (placement, verdicts) = (cx.placement(shard), cx.verdicts(now));
+        let is_sick = census.get(placement.owner).is_sick && cx.view.settings.copies > 1;
+        let is_condemned =
+            verdicts.is_condemned(shard, placement.owner) && placement.retiring.is_none();
+        if !is_sick && !is_condemned {
             return;
         }
-        let is_sound =
-            |node| placement.copies.contains(&node) && !ailments.is_condemned(shard, node);
-        let sound = || census.takers().filter(|&(node, _)| is_sound(node));
-        // A sick machine would only give the shard back.
-        let well =
-            sound().filter(|(_, tally)| !tally.is_sick || planted("escape to a sick machine"));
-        if sound().count() >= cx.view.settings.full_copies()
-            && let Some((to, _)) = well.min_by_key(|(_, tally)| tally.owned)
-        {
-            reached("coordinator: moves a shard off a bad disk");
-            census.transfer(placement.owner, to);
-            self.planned.insert(shard, to);
+        let is_sound = |&node: &NodeId| {
+            census.get(node).is_willing
+                && !census.get(node).is_shunned
+                && !verdicts.is_condemned(shard, node)
+        };
+        let sound = || placement.copies.iter().copied().filter(is_sound);
+        if !is_sick && sound().count() < cx.view.settings.full_copies() {
+            return;
         }
+        // A sick machine would only give the shard back.
+        let is_target = |&node: &NodeId| {
+            let tally = census.get(node);
+            tally.is_taker()
+                && (!tally.is_sick || (!is_sick && planted("escape to a sick machine")))
+                && placement.retiring != Some(node)
+                && !room.full.contains(&(shard, node))
+                && may_move(cx, now, shard, node)
+        };
+        let Some(to) = sound().filter(is_target).min_by_key(|&it| (census.get(it).owned, it))
+        else {
+            return;
+        };
+        if !room.levels(cx, self, now).fit(shard, cx.view.layout.worker_on(to, shard)) {
+            room.full.insert((shard, to));
+            return;
+        }
+        match is_sick {
+            true => reached("coordinator: moves a shard off a sick machine"),
+            false => reached("coordinator: moves a shard off a bad disk"),
+        }
+        census.transfer(placement.owner, to);
+        self.planned.insert(shard, to);
     }
+}
+
+/// Whether the shard's owner could fill a copy on `to`, and that node could then serve it.
+pub(super) fn may_move(cx: &Context, now: Time, shard: ShardId, to: NodeId) -> bool {
+    let verdicts = cx.verdicts(now);
+    verdicts.may_host(cx.placement(shard).owner, to) && verdicts.may_own(shard, to)
 }

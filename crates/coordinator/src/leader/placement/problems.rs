@@ -6,18 +6,14 @@ use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::problems::CLOSED_AS_STANDBY;
 use tidemark_proto::{CopyState, CopyStatus, Phase, RestoreId, Risk, ShardState, Stage};
 
-use super::ailing::Ailments;
 use super::losses::LoadFailures;
 use super::may_enter_service;
 use super::moves::Moves;
-use super::reach::Complaints;
 use crate::leader::context::Context;
-use crate::leader::failures::check_timeout;
+use crate::leader::health::{CopyFault, NOTABLE_LAG_BYTES};
 
 /// A disk slower than this is worth an operator's attention.
 pub const NOTABLE_STALL: Duration = Duration::from_secs(1);
-/// A copy that is late with this much is not counted as a full one.
-pub const NOTABLE_LAG_BYTES: u64 = 16 << 20;
 
 const UNFINISHED_RESTORE: &str =
     "closed to clients until a restore finishes; if none is running, run `tidemark restore` again";
@@ -29,8 +25,6 @@ const REPLACED: &str = "closed to clients for good, since a standby has taken th
 pub struct Problems<'a> {
     pub(super) cx: &'a Context,
     pub(super) failures: &'a LoadFailures,
-    pub(super) ailments: &'a Ailments,
-    pub(super) complaints: &'a Complaints,
     pub(super) moves: &'a Moves,
     pub(super) stops_allow: bool,
 }
@@ -116,31 +110,17 @@ impl Problems<'_> {
                  store and the network"
             )
         });
-        let all = [
-            lease,
-            self.durability_problem(now, shard, state).or_else(|| self.disk_problem(now, shard)),
-            self.complaints.problem(self.cx, worker),
-        ];
+        let path = self.cx.verdicts(now).complainer(worker).map(|node| {
+            format!("a gateway cannot reach {worker}, as node {node} reports; check the network")
+        });
+        let all = [lease, self.durability_problem(now, shard, state), path];
         all.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
-    }
-
-    /// Says so if the shard is idle, and too few of its disks would take its next write.
-    fn disk_problem(&self, now: Time, shard: ShardId) -> Option<String> {
-        let (copies, timeout) = (&self.cx.placement(shard).copies, check_timeout(self.cx));
-        let is_failing = |node| {
-            self.cx.roster.workers_of(node).next().is_some_and(|it| it.disk_failing_for > timeout)
-        };
-        let node = copies.iter().find(|&&node| is_failing(node))?;
-        let sound = copies.iter().copied().filter(|&node| !is_failing(node));
-        let is_idle = now - self.cx.heard[shard.index()].persisted.1 > timeout;
-        (is_idle && !self.cx.copy_quorum(shard).is_met_by(sound))
-            .then(|| format!("the disk of node {node} takes no writes"))
     }
 
     /// What is wrong with the copies of a shard that serves.
     fn durability_problem(&self, now: Time, shard: ShardId, state: &ShardState) -> Option<String> {
         let (layout, placement) = (&self.cx.view.layout, self.cx.placement(shard));
-        let trouble = || self.copy_problems(shard, state.copies.iter());
+        let trouble = || self.copy_problems(now, shard, state.copies.iter());
         if state.stalled_for > NOTABLE_STALL {
             let why = trouble()
                 .unwrap_or_else(|| format!("the disk of node {} is slow", placement.owner));
@@ -172,15 +152,27 @@ impl Problems<'_> {
         let is_up = |node: NodeId| self.cx.roster.is_up(now, layout, layout.worker_on(node, shard));
         let is_good = |copy: &&CopyStatus| {
             copy_problem(copy).is_none()
-                && is_up(copy.node)
+                && self.cx.verdicts(now).is_current(shard, copy.node)
                 && self.cx.vouched_state(shard, copy.node).is_some()
         };
         let (good, full) =
             (state.copies.iter().filter(is_good).count(), self.cx.view.settings.full_copies());
+        let is_in_one_zone = || {
+            let is_outside = |node| !self.cx.domains.share_a_zone(node, placement.owner);
+            full > 1
+                && self.cx.view.in_one_zone.contains(&shard)
+                && layout.nodes.iter().any(|(&node, it)| !it.is_draining && is_outside(node))
+        };
+        if good >= full && is_in_one_zone() {
+            return Some(
+                "confirming writes in one zone, until a node in another has its log".into(),
+            );
+        }
         (good < full).then(|| {
             // A dead node's copy stays placed until its replacement is whole, so that one's trouble matters most.
             let down = placement.copies.iter().filter(|&&node| !is_up(node));
-            let others = self.copy_problems(shard, state.copies.iter().filter(|it| is_up(it.node)));
+            let others =
+                self.copy_problems(now, shard, state.copies.iter().filter(|it| is_up(it.node)));
             let why = (down.map(|node| format!("node {node} is down")).chain(others))
                 .reduce(|first, second| format!("{first}; {second}"));
             format!("{good} of {full} copies: {}", why.unwrap_or("one is being added".to_owned()))
@@ -190,12 +182,24 @@ impl Problems<'_> {
     /// What is wrong with each copy, and whether the operator has to do something about it.
     fn copy_problems<'c>(
         &self,
+        now: Time,
         shard: ShardId,
         copies: impl Iterator<Item = &'c CopyStatus>,
     ) -> Option<String> {
-        let mut problems: Vec<_> = copies.filter_map(copy_problem).collect();
+        let verdicts = self.cx.verdicts(now);
+        let describe =
+            |copy @ &CopyStatus { node, .. }: &CopyStatus| match verdicts.copy_fault(shard, node) {
+                Some(CopyFault::Path) => {
+                    Some(format!("its owner cannot reach node {node}; check the network"))
+                }
+                Some(CopyFault::Disk) => {
+                    copy_problem(copy).or(Some(format!("the disk of node {node} takes no writes")))
+                }
+                _ => copy_problem(copy),
+            };
+        let mut problems: Vec<_> = copies.filter_map(describe).collect();
         let placed = &self.cx.view.layout.shards[shard.index()].copies;
-        let sound = placed.iter().filter(|&&node| !self.ailments.is_condemned(shard, node)).count();
+        let sound = placed.iter().filter(|&&node| !verdicts.is_condemned(shard, node)).count();
         if !problems.is_empty() && sound < placed.len().min(self.cx.view.settings.full_copies()) {
             problems.push("no other node can take the copy, so mend the disk or add a node".into());
         }

@@ -14,7 +14,7 @@ use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{MigrationTarget, Phase, Stage, WorkerId, WorkerMemory};
 
 use super::census::Census;
-use super::moves::Moves;
+use super::moves::{Moves, may_move};
 use crate::leader::context::Context;
 
 const PLAN_EVERY: Duration = Duration::from_secs(1);
@@ -33,6 +33,8 @@ pub(super) struct Room {
     sizes: BTreeMap<ShardId, u64>,
     /// The nodes that have lately had no room for any shard that would even out the counts.
     pub crowded: BTreeSet<NodeId>,
+    /// The copies to which shards have lately had no room to escape.
+    pub full: BTreeSet<(ShardId, NodeId)>,
 }
 
 /// Of the workers that are up and have a limit.
@@ -70,6 +72,7 @@ impl Room {
         }
         self.plan_at = now + PLAN_EVERY;
         self.crowded.clear();
+        self.full.clear();
         let levels = self.levels(cx, moves, now);
         let is_at_rest = |shard: ShardId| {
             let (placement, state) = (cx.placement(shard), cx.heard[shard.index()].state.as_ref());
@@ -118,6 +121,11 @@ impl Levels<'_> {
         self.of(to, self.size(shard)) <= ROOMY_LEVEL.max(self.of(from, 0) - MARGIN)
     }
 
+    /// Whether a move that a fault calls for may be made.
+    pub fn fit(&self, shard: ShardId, to: WorkerId) -> bool {
+        self.of(to, self.size(shard)) <= 1.0 - MARGIN
+    }
+
     /// The largest shard that can leave `from`, and where to: a worker of the same node if one would stay
     /// roomy, since nothing is then copied, and otherwise the lowest.
     fn relief(
@@ -130,7 +138,7 @@ impl Levels<'_> {
         let layout = &cx.view.layout;
         let is_taker = |worker: WorkerId| {
             let tally = census.get(worker.node);
-            tally.is_taker() && !tally.is_sick && !tally.is_avoided && cx.is_fit(now, worker)
+            tally.is_taker() && !tally.is_sick && cx.is_fit(now, worker)
         };
         let target_of = |shard: ShardId| {
             let size = self.size(shard);
@@ -140,6 +148,7 @@ impl Levels<'_> {
                     && self.allow(shard, from, to)
                     && (to.node == from.node || layout.worker_on(to.node, shard) == to)
                     && is_taker(to)
+                    && (to.node == from.node || may_move(cx, now, shard, to.node))
             };
             let cost = |to: WorkerId| {
                 let level = self.of(to, size);

@@ -11,7 +11,6 @@ use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{Copies, Phase, Placement};
 
-use super::ailing::Ailments;
 use super::census::Census;
 use super::moves::Moves;
 use crate::leader::context::Context;
@@ -55,14 +54,7 @@ pub(super) struct Spread {
 }
 
 impl Spread {
-    pub fn review(
-        &mut self,
-        cx: &mut Context,
-        ailments: &Ailments,
-        moves: &Moves,
-        now: Time,
-        census: &mut Census,
-    ) {
+    pub fn review(&mut self, cx: &mut Context, moves: &Moves, now: Time, census: &mut Census) {
         let full = cx.view.settings.full_copies();
         if now < self.review_at || full == 1 {
             return;
@@ -71,8 +63,12 @@ impl Spread {
         let outsiders = emptiest_of_each_zone(cx, census);
         for shard in ShardId::all(cx.view.settings.shards) {
             let Placement { owner, phase, copies, migration_target, .. } = cx.placement(shard);
-            let is_sound =
-                |&it: &NodeId| census.get(it).is_taker() && !ailments.is_condemned(shard, it);
+            let verdicts = cx.verdicts(now);
+            let is_sound = |&it: &NodeId| {
+                census.get(it).is_taker()
+                    && !verdicts.is_condemned(shard, it)
+                    && verdicts.may_host(*owner, it)
+            };
             let is_at_rest = *phase == Phase::Serving
                 && copies.len() == full
                 && migration_target.is_none()

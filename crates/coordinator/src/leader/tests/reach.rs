@@ -74,7 +74,7 @@ impl Cluster {
     fn avoided(&self) -> usize {
         [1, 2]
             .into_iter()
-            .filter(|&node| self.rig.leader.placer.complaints.is_avoided(NodeId(node)))
+            .filter(|&node| self.rig.leader.cx.health.exclusions.of(NodeId(node)).is_some())
             .count()
     }
 
@@ -152,7 +152,10 @@ fn the_word_of_a_node_that_lost_its_shards_for_a_slow_link_moves_none_for_a_whil
     assert_eq!(cluster.rig.leader.cx.announced.frontier.worldline.0, 2);
     cluster.slow = None;
     cluster.cut();
-    assert!(!cluster.rig.leader.placer.complaints.is_avoided(NodeId(2)), "a sound node is emptied");
+    assert!(
+        cluster.rig.leader.cx.health.exclusions.of(NodeId(2)).is_none(),
+        "a sound node is emptied"
+    );
     cluster.play(45);
     assert_eq!(cluster.avoided(), 2);
 }

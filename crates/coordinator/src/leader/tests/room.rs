@@ -40,6 +40,7 @@ impl Cluster {
                 node,
                 state: CopyState::Current,
                 lag_bytes: 0,
+                is_unwritable: false,
                 late_bytes: 0,
                 fence: None,
             };

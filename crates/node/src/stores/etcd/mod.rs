@@ -183,6 +183,13 @@ impl EtcdStore {
         self.note_head(&api::pairs(&answer.body)?)
     }
 
+    /// No head is ever this word. But any transaction with a put goes through etcd's log, and needs space.
+    fn try_write(&mut self) -> Result<StoreReply, String> {
+        let put = api::put(&format!("{}/trial", self.prefix), b"");
+        self.members.call("txn", &api::transaction(&self.head_key(), Some("trial"), &[put]))?;
+        Ok(StoreReply::Conflict)
+    }
+
     fn read(&mut self) -> Result<Contents, String> {
         let mut tries_left = self.members.count();
         loop {
@@ -357,6 +364,7 @@ impl CoordinatorStore for EtcdStore {
             StoreRequest::Read => self.read().map(StoreReply::Contents),
             StoreRequest::ReadRevision => self.read_revision().map(StoreReply::Revision),
             StoreRequest::Swap(swap) => self.swap(swap),
+            StoreRequest::TryWrite => self.try_write(),
         };
         reply.unwrap_or_else(StoreReply::Failed)
     }

@@ -95,9 +95,10 @@ fn ask(env: &mut Env, me: Me, request: StoreRequest) -> (Time, Call) {
         let failed = StoreReply::Failed("a simulated failure".into());
         return (env.now + env.dice.millis(1..1000), Call::Answering(failed));
     }
-    let delay = env.store.delay * if matches!(request, StoreRequest::Swap(_)) { 2 } else { 1 };
+    let is_write = matches!(request, StoreRequest::Swap(_) | StoreRequest::TryWrite);
+    let delay = env.store.delay * if is_write { 2 } else { 1 };
     let reply = match &mut env.store.split {
-        _ if env.store.is_read_only && matches!(request, StoreRequest::Swap(_)) => {
+        _ if env.store.is_read_only && is_write => {
             let failed = StoreReply::Failed("a simulated lack of space".into());
             return (env.now + REFUSED_WRITE_HANGS, Call::Answering(failed));
         }

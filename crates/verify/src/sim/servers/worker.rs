@@ -45,6 +45,7 @@ pub struct WorkerProcess {
     bytes_read: u64,
     /// The steps that long reads and writes have taken.
     progress: u64,
+    hung_since: Option<Time>,
     marks: MarkFile,
     /// Each with the time of its next step.
     threads: Vec<(Time, DiskThread)>,
@@ -106,6 +107,7 @@ impl WorkerProcess {
             disks: Disks::new(Arc::new(machine.disk.clone()), &config),
             bytes_read: 0,
             progress: 0,
+            hung_since: None,
             marks,
             index: worker.index,
             worker: Worker::new(config, env.clock(me)).with_saved_reports(saved),
@@ -219,6 +221,10 @@ impl WorkerProcess {
                 }
             }
         }
+        // The real one tries a write each second. This one is as quick to notice as that ever is.
+        let is_hung = env.now < stalled_until;
+        self.hung_since = is_hung.then(|| self.hung_since.unwrap_or(env.clock(me).time));
+        self.worker.handle_disk_check(self.hung_since);
         self.worker.handle_bytes_read(self.bytes_read);
         self.worker.handle_disk_progress(env.clock(me), self.progress);
     }

@@ -329,8 +329,10 @@ fn a_shard_that_cannot_move_is_not_loaded_again_and_again() {
         play_until(world, 20, |world| placement(world).copies != first.copies);
         // The condemned copy catches up before its replacement does.
         disk.heal();
-        world.env.machines[spare].disk_stalled_until = world.env.now + Duration::from_secs(2);
-        play(world, 8000);
+        world.env.machines[spare].disk_delay = Duration::from_secs(1);
+        play(world, 2000);
+        world.env.machines[spare].disk_delay = Duration::ZERO;
+        play(world, 6000);
         let loads = placement(world).epoch.0 - first.epoch.0;
         ensure(loads == 1 && placement(world).owner != first.owner, &format!("{loads} loads"))?;
         world.env.history.faults[0].ended = world.env.now;

@@ -1,8 +1,7 @@
-//! Copies that go on failing although their node is up: its disk is full, frozen or too slow.
+//! Copies that go on failing although their node is up: its disk is full, frozen or too slow, or the path to it is broken.
 //!
-//! Such a copy is *condemned*, and placement then treats it like one on a node that is going. Its
-//! node is *shunned*: it gets nothing that another could take, for twice as long each time. Only
-//! the leader knows any of this, and a new one finds it out again.
+//! Such a copy is *condemned*, and placement then treats it like one on a node that is going. Unless the path explains it,
+//! its node is *shunned*: it gets nothing that another could take, for twice as long each time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,19 +10,15 @@ use tidemark_dpr::probe::reached;
 use tidemark_dpr::{NodeId, ShardId, Time};
 use tidemark_proto::{CopyState, CopyStatus};
 
-use super::problems::NOTABLE_LAG_BYTES;
-use crate::leader::context::Context;
+use super::facts::Facts;
+use super::paths::Paths;
+use super::timeouts::{CONDEMN_AFTER, FIRST_STAY, FORGIVE_AFTER, MAX_DOUBLINGS, check_timeout};
 
-// In leases, which are the cluster's measure of how long a healthy machine may be held up.
-/// How long a copy may fail before it is condemned.
-const TIMEOUT: u32 = 16;
-/// How long it must then work to be forgiven. A slow one looks well just after each refill.
-const RECOVERY: u32 = 8;
-const FIRST_SHUNNING: u32 = 50;
-const MAX_DOUBLINGS: u32 = 6;
+/// A copy that is late with this much is not counted as a full one.
+pub const NOTABLE_LAG_BYTES: u64 = 16 << 20;
 
 #[derive(Default)]
-pub struct Ailments {
+pub(super) struct Ailments {
     copies: BTreeMap<(ShardId, NodeId), Ailment>,
     nodes: BTreeMap<NodeId, Shunning>,
     reviewed_at: Time,
@@ -39,21 +34,31 @@ struct Ailment {
 struct Shunning {
     until: Time,
     doublings: u32,
+    /// When the node last said itself that a condemned copy takes no writes.
+    refused_at: Option<Time>,
 }
 
 impl Ailments {
     /// With one copy there is nothing to carry on from if the owner's fails, and a stalled shard is
     /// evicted instead. So only the copies to which shards are moving are judged.
-    pub fn review(&mut self, cx: &Context, now: Time) {
-        let (layout, lease) = (&cx.view.layout, cx.view.settings.grace());
+    pub fn review(&mut self, facts: Facts, paths: &Paths) {
+        let (Facts { now, view, heard, .. }, lease) = (facts, facts.grace());
         self.forgive(now, lease);
-        for (shard, heard) in ShardId::all(layout.shards.len()).zip(&cx.heard) {
-            let is_up = |node| cx.roster.is_up(now, layout, layout.worker_on(node, shard));
-            let owner = layout.shards[shard.index()].owner;
-            let is_judged = |node| cx.view.settings.copies > 1 || node != owner;
-            for copy in heard.state.iter().flat_map(|state| &state.copies).filter(is_failing) {
-                if is_judged(copy.node) && is_up(copy.node) && is_up(owner) {
-                    self.note(now, lease, shard, copy.node);
+        let has_bad_disk = |&node: &NodeId| facts.disk_failing_for(node) > check_timeout(lease);
+        let bad_disks = Vec::from_iter(view.layout.nodes.keys().copied().filter(has_bad_disk));
+        for (shard, heard) in ShardId::all(view.layout.shards.len()).zip(heard) {
+            let owner = facts.placement(shard).owner;
+            for copy in heard.state.iter().flat_map(|state| &state.copies) {
+                let node = copy.node;
+                let is_judged = (is_failing(copy) || bad_disks.contains(&node))
+                    && (view.settings.copies > 1 || node != owner)
+                    && facts.is_host_up(shard, node)
+                    && facts.is_host_up(shard, owner);
+                if is_judged
+                    && self.note(now, lease, shard, node)
+                    && !paths.is_suspect(now, (owner, node))
+                {
+                    self.shun(now, lease, node, copy.is_unwritable);
                 }
             }
         }
@@ -68,35 +73,47 @@ impl Ailments {
         self.nodes.get(&node).is_some_and(|shunning| now < shunning.until)
     }
 
-    fn note(&mut self, now: Time, lease: Duration, shard: ShardId, node: NodeId) {
+    pub fn has_refused_writes(&self, now: Time, lease: Duration, node: NodeId) -> bool {
+        let refused_at = self.nodes.get(&node).and_then(|it| it.refused_at);
+        refused_at.is_some_and(|at| now - at < lease * FORGIVE_AFTER)
+    }
+
+    /// Says whether the copy is condemned.
+    fn note(&mut self, now: Time, lease: Duration, shard: ShardId, node: NodeId) -> bool {
         let fresh = Ailment { failed_for: Duration::ZERO, seen_at: now, is_condemned: false };
         let ailment = self.copies.entry((shard, node)).or_insert(fresh);
         ailment.seen_at = now;
         ailment.failed_for += (now - self.reviewed_at).min(lease);
-        if ailment.failed_for < lease * TIMEOUT {
-            return;
+        if ailment.failed_for < lease * CONDEMN_AFTER {
+            return false;
         }
         if !std::mem::replace(&mut ailment.is_condemned, true) {
             reached("coordinator: condemns a copy");
             tracing::warn!(%shard, %node, "a copy keeps failing, and will be placed elsewhere");
         }
-        let shunning = self.nodes.entry(node).or_insert(Shunning { until: now, doublings: 0 });
+        true
+    }
+
+    fn shun(&mut self, now: Time, lease: Duration, node: NodeId, is_own_word: bool) {
+        let fresh = Shunning { until: now, doublings: 0, refused_at: None };
+        let shunning = self.nodes.entry(node).or_insert(fresh);
+        shunning.refused_at = is_own_word.then_some(now).or(shunning.refused_at);
         if now > shunning.until {
             shunning.doublings = MAX_DOUBLINGS.min(shunning.doublings + 1);
         }
-        shunning.until = now + lease * (FIRST_SHUNNING << shunning.doublings);
+        shunning.until = now + lease * (FIRST_STAY << shunning.doublings);
     }
 
     fn forgive(&mut self, now: Time, lease: Duration) {
-        self.copies.retain(|_, ailment| now - ailment.seen_at < lease * RECOVERY);
-        let longest = lease * (FIRST_SHUNNING << MAX_DOUBLINGS);
+        self.copies.retain(|_, ailment| now - ailment.seen_at < lease * FORGIVE_AFTER);
+        let longest = lease * (FIRST_STAY << MAX_DOUBLINGS);
         self.nodes.retain(|_, shunning| now < shunning.until + longest);
     }
 }
 
 /// A refill is not held against a copy, however long it takes: its replacement would need one too.
 /// Nor is reading its files, which is less work than a refill.
-fn is_failing(copy: &&CopyStatus) -> bool {
+fn is_failing(copy: &CopyStatus) -> bool {
     match copy.state {
         CopyState::Failed(_) | CopyState::Opening => true,
         CopyState::Current => copy.late_bytes >= NOTABLE_LAG_BYTES,

@@ -3,8 +3,8 @@
 //! Each worker's heartbeat adds up how long it has waited for answers in the last sixteen leases. A
 //! machine is sick once that *lateness* is over two leases, and four times the median machine's. So a
 //! cluster that is slow everywhere blames nobody. It is also sick once it has twice cost a rollback by
-//! its silence and come back, or once by a link too slow for a lease, and while it is
-//! [cut off](super::cut_off) from its copies.
+//! its silence and come back, or once by a link too slow for a lease, and while its
+//! [probes](super::probes) of the leader are lost.
 //!
 //! A full network makes a machine late too. Its workers then throttle their clients, which cures most of that,
 //! and they stop if it does not. So what a machine is late by in the first seconds of a throttle is forgiven.
@@ -17,7 +17,7 @@
 //! Its shards then move to their other copies, a few machines at a time. That becomes a rollback only if it
 //! takes too long, and the machine is cut off or an owner is silent for a lease. It *stays
 //! out* until it has been well for a time that doubles with each relapse. It keeps any shard or copy that
-//! no other node can take. Only the leader knows any of this, and a new one finds it out again.
+//! no other node can take.
 //!
 //! With the default lease, the limit is 1.2 s of lateness in ten seconds, a lost packet counts as 150 ms,
 //! and the two silences must fall within ten minutes.
@@ -31,32 +31,14 @@ use tidemark_dpr::{Incarnation, NodeId, Time};
 use tidemark_proto::{Lateness, View, WorkerId};
 
 use super::evidence::{Excuse, Lapse};
-use super::median;
-use crate::leader::context::Heard;
+use super::timeouts::{
+    FIRST_STAY, HURRY_FOR, LAPSE_LASTS, MAX_DOUBLINGS, REMEMBERED, REPORT_LASTS, SICK_ABOVE,
+    THROTTLE_SETTLES, THROTTLED_SICK_ABOVE, THROTTLING_SICK_ABOVE, UNHEARD_SICK_ABOVE,
+};
+use crate::leader::heard::Heard;
 use crate::leader::roster::Roster;
 
-// In leases, which are the cluster's measure of how long a healthy machine may be held up.
-/// One lapse counts for a lease at most, so this takes three.
-const SICK_ABOVE: u32 = 2;
-/// A link that is kept full holds each version's log in turn.
-const THROTTLED_SICK_ABOVE: u32 = 5;
-/// While it still throttles, which it does only as long as that helps.
-const THROTTLING_SICK_ABOVE: u32 = 8;
-/// Word of a throttle comes with the reports, which may be a lease behind the load.
-const UNHEARD_SICK_ABOVE: u32 = 3;
-const REPORT_LASTS: u32 = 3;
-/// As long as a heartbeat remembers a lapse.
-const LAPSE_LASTS: u32 = 16;
-/// A sudden overload leaves a backlog that may take this long to send.
-const THROTTLE_SETTLES: u32 = 12;
-/// The last part of the time for a handover, in which no move waits for a preload.
-const HURRY_FOR: u32 = 3;
-const FIRST_STAY: u32 = 50;
-/// How long a silence or a stay is held against it.
-const REMEMBERED: u32 = 1000;
-
 const TIMES_THE_MEDIAN: u32 = 4;
-const MAX_DOUBLINGS: u32 = 6;
 /// The rest must carry the load of those that are out.
 const NODES_FOR_EACH_OUT: usize = 3;
 /// Moves add load, which could make more machines late. So only this share are emptied at once, or a few.
@@ -184,13 +166,7 @@ impl Sickness {
         }
     }
 
-    pub(in crate::leader) fn review(
-        &mut self,
-        now: Time,
-        view: &View,
-        heard: &[Heard],
-        roster: &Roster,
-    ) {
+    pub(super) fn review(&mut self, now: Time, view: &View, heard: &[Heard], roster: &Roster) {
         let lease = self.lease;
         self.slow_hearers.retain(|_, at| now - *at < lease * LAPSE_LASTS);
         self.lateness.retain(|_, report| now - report.at < lease * REPORT_LASTS);
@@ -232,7 +208,7 @@ impl Sickness {
 
     /// Call it after each review, for as long as the node is cut off. Its shards have stalled, so they
     /// are worth a rollback only if the leader `may_evict` such shards.
-    pub fn note_cut_off(&mut self, now: Time, view: &View, node: NodeId, may_evict: bool) {
+    pub(super) fn note_cut_off(&mut self, now: Time, view: &View, node: NodeId, may_evict: bool) {
         self.sick.extend(may_evict.then_some(node));
         self.cut_off.extend(may_evict.then_some(node));
         if self.is_out(now, node) || self.has_room(now, view) {
@@ -323,4 +299,11 @@ impl Sickness {
                 !stay.has_failed && lapse.is_overdue(self.lease)
             })
     }
+}
+
+/// The higher, if two are in the middle.
+pub fn median<T: Copy + Default + Ord>(values: impl Iterator<Item = T>) -> T {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or_default()
 }
