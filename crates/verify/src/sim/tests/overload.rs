@@ -206,29 +206,31 @@ fn twice_the_clients_send_a_worker_no_more_batches_and_are_all_served() {
 }
 
 /// Nine machines, of which `SICK` has a link too small for its load. Others have that load too, or none.
-fn is_emptied_for_a_small_link(seed: u64, do_others_work: bool) -> bool {
-    let world = &mut cluster_with(seed, 9, 2, 3, |shape| {
+/// They run until it has been emptied, or for eleven seconds.
+fn with_a_small_link(seed: u64, do_others_work: bool) -> World {
+    let mut cluster = cluster_with(seed, 9, 2, 3, |shape| {
         (shape.settings.shards, shape.is_large, shape.max_think_us) = (9, false, 1_000_000);
         (shape.max_latency_us, shape.max_disk_us, shape.max_store_us) = (1000, 4000, 4000);
         shape.retune = |_| Default::default();
     });
+    let world = &mut cluster;
     allow_rollbacks(world);
     world.env.network.capacities.insert(SICK, LINK_BYTES_PER_S / 2);
     for host in (0..9).filter(|&host| host == SICK || do_others_work) {
         add_load(world, host, 1, 700, &[b"SET", &[b'x'; VALUE_BYTES]]);
     }
-    let is_emptied = within(world, 11_000, "it is out", |world| is_out(world, SICK)).is_ok();
+    let _ = within(world, 11_000, "it is out", |world| is_out(world, SICK));
     assert_eq!(status(world).worldline, WorldLine(1));
-    is_emptied
+    cluster
 }
 
 #[test]
 fn a_machine_that_must_throttle_what_the_others_carry_loses_its_shards() {
     guards_against("keep a weak machine", |seed| {
-        ensure(is_emptied_for_a_small_link(seed, true), "it has kept them")
+        ensure(is_out(&with_a_small_link(seed, true), SICK), "it has kept them")
     });
     guards_against("blame a busy shard", |seed| {
-        ensure(!is_emptied_for_a_small_link(seed, false), "it has lost them")
+        ensure(!is_named(&with_a_small_link(seed, false), SICK), "it is blamed")
     });
 }
 
