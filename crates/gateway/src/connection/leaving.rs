@@ -84,9 +84,10 @@ impl Liveness {
 }
 
 impl Connection {
-    /// In a flood, connections have no end to be read to.
+    /// In a flood, many connections have no end to be read to. But an untimed one takes any refusal for final.
     fn has_room_to_read_out(&self, turn: &Turn) -> bool {
-        turn.holdings.admits_read_ahead() && !self.is_paced(turn)
+        let is_endless = self.is_paced(turn) && !self.conversation.client.is_untimed();
+        turn.holdings.admits_read_ahead() && !is_endless
     }
 
     pub fn note_hang_up(&mut self) {
