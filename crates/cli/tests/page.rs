@@ -128,3 +128,39 @@ fn a_phone_logs_in_and_sees_a_hot_key_as_text_and_then_a_paused_node_and_what_a_
                     .filter((it) => it.scrollWidth > Math.min(360, it.clientWidth)).map((it) => it.innerText)";
     assert_eq!(browser.evaluate(too_wide), serde_json::json!([]));
 }
+
+fn open_page(cluster: &Cluster, browser: &Browser) {
+    browser.open(&format!("http://127.0.0.10:{}/", cluster.ports.first + 2));
+    browser.wait_for_text("shard serve");
+}
+
+#[test]
+fn a_summary_that_is_refused_is_not_blamed_on_a_dead_node() {
+    open_bug("E729", || {
+        let Some(browser) = Browser::phone(360) else {
+            return skip("chromedriver is not installed");
+        };
+        let cluster = Cluster::up("--shards 1 --workers 1");
+        open_page(&cluster, &browser);
+        browser
+            .evaluate("void (window.fetch = async () => new Response('no token', {status: 401}))");
+        browser.wait_for_text("Not healthy");
+        let text = browser.text();
+        assert!(!text.contains("This node does not answer"), "open bug E729: {text}");
+    });
+}
+
+#[test]
+fn a_hot_key_is_shown_with_all_its_spaces() {
+    open_bug("E730", || {
+        let Some(browser) = Browser::phone(360) else {
+            return skip("chromedriver is not installed");
+        };
+        let cluster = up_with_password("--shards 1 --workers 1");
+        make_hot(&cluster, "AUTH sesame", "two  spaces");
+        let (token, port) = (token(&cluster, "--keys"), cluster.ports.first + 2);
+        browser.open(&format!("http://me:{token}@127.0.0.10:{port}/login"));
+        browser.wait_for_text("spaces");
+        assert!(browser.text().contains("two  spaces"), "open bug E730: its spaces are folded");
+    });
+}

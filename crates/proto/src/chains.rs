@@ -32,6 +32,8 @@ pub struct StepResults {
     /// A [`StepResult`] for each request.
     pub results: Bytes,
     pub floors: Vec<(ShardId, ChainNumber)>,
+    /// The chains below those were closed in this version or an earlier one.
+    pub closed_by: Version,
     /// Those of the old holds that no chain needs, even after a rollback.
     pub needless_holds: Vec<(HoldId, HoldRelease)>,
 }
@@ -84,6 +86,8 @@ pub enum HoldRelease {
 pub struct StepRequest<'a> {
     pub shard: ShardId,
     pub id: StepId,
+    /// A version that its home had committed while the chain was open.
+    pub open_after: Version,
     /// The step before it, unless that is known to be committed.
     pub after: Option<Edge>,
     /// As in a [`Request`](crate::Request).

@@ -9,6 +9,11 @@
 //! Those receipts never expire by time. A home's *floor* is the lowest number whose closing is not
 //! committed. No chain below it will ever be driven again, so other shards drop its receipts and
 //! refuse its steps. A floor is true in every later world-line, and so is never undone.
+//!
+//! A floor for each pair of shards would take the square of their number. So a shard soon *forgets* a home of which it
+//! has no receipts, and keeps one version for them all: every chain that it has forgotten was closed by then. Each step
+//! carries a version of its home in which its chain was still open, and is refused if that is earlier.
+//! `models/one_floor.py` checks this.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +23,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use super::replies::Replies;
 use super::{CorruptReceipts, Entry, Journal};
 use crate::probe::{planted, reached};
-use crate::{ChainNumber, SessionId, ShardId, WallTime};
+use crate::{ChainNumber, SessionId, ShardId, Version, WallTime};
 
 /// About what a map spends on a record or a failure, and on a step's receipt.
 const RECORD_BYTES: usize = 128;
@@ -67,6 +72,8 @@ pub(super) enum ChainEntry<'a> {
     Counters(ChainNumber, u64),
     /// What to tell the operator of a chain, or nothing once that has been told.
     Failure(ChainNumber, Option<&'a str>),
+    /// Nothing is kept of this home, if any is named, and the forgotten chains were closed by that version.
+    Forgotten(Option<ShardId>, Version),
 }
 
 fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -147,6 +154,8 @@ pub struct Chains {
     failures: BTreeMap<ChainNumber, Box<str>>,
     failed: u64,
     steps: BTreeMap<ShardId, Steps>,
+    /// Each chain of a forgotten home was closed in this version or an earlier one.
+    forgotten: Version,
     /// The memory that the failures and the steps take.
     other_bytes: usize,
     /// The open version's entries, but for its records. Most of those are closed before it is sealed.
@@ -241,6 +250,28 @@ impl Chains {
         result.map_or(StepVerdict::New, StepVerdict::Repeat)
     }
 
+    /// Whether a step with no receipt may have run here. Its chain was open once its home had committed `open_after`.
+    pub fn may_have_forgotten(&self, open_after: Version) -> bool {
+        open_after < self.forgotten && !planted("chains: a forgotten home leaves no trace")
+    }
+
+    /// The homes of which it has only a floor.
+    pub fn idle_homes(&self) -> impl Iterator<Item = (ShardId, ChainNumber)> {
+        self.steps
+            .iter()
+            .filter(|(_, it)| it.results.is_empty())
+            .map(|(&home, it)| (home, it.floor))
+    }
+
+    /// Forgets a home that is still as [`idle_homes`](Self::idle_homes) gave it. Its chains below that floor were
+    /// `closed_by` this version.
+    pub fn forget(&mut self, (home, floor): (ShardId, ChainNumber), closed_by: Version) {
+        if self.steps.get(&home).is_some_and(|it| it.floor == floor && it.results.is_empty()) {
+            self.put_forgotten(Some(home), closed_by);
+            self.log(&ChainEntry::Forgotten(Some(home), self.forgotten), None);
+        }
+    }
+
     /// The result of each of a chain's steps and pay-backs that has run here, with its index.
     pub fn results<'a>(
         &'a self,
@@ -270,10 +301,11 @@ impl Chains {
         self.record_hold(chain, &[], None);
     }
 
-    /// Drops the receipts of `home`'s chains below `floor`. It does nothing for a home that has
-    /// never had a step run here, since none of that home's steps can be a repeat.
+    /// Drops the receipts of `home`'s chains below `floor`. It does nothing unless there are some, since
+    /// no other step of those chains can be a repeat.
     pub fn raise_floor(&mut self, home: ShardId, floor: ChainNumber) {
-        if self.steps.get(&home).is_some_and(|steps| steps.floor < floor) {
+        let first = self.steps.get(&home).and_then(|steps| steps.results.keys().next());
+        if first.is_some_and(|&(chain, _)| chain < floor) {
             self.put_floor(home, floor);
             self.log(&ChainEntry::Floor(home, floor), None);
         }
@@ -456,11 +488,12 @@ impl Chains {
                     let end = StepId { home, chain: ChainNumber(u64::MAX), index: 0 };
                     (ChainEntry::Floor(home, steps.floor), Stage::Steps(end))
                 }
-                None => return Stage::End,
+                None if self.forgotten == Version(0) => return Stage::End,
+                None => (ChainEntry::Forgotten(None, self.forgotten), Stage::End),
             },
             Stage::Steps(StepId { home, chain, index }) => {
-                let results = &self.steps[&home].results;
-                match results.range(..(chain, index)).next_back() {
+                let steps = self.steps.get(&home);
+                match steps.and_then(|it| it.results.range(..(chain, index)).next_back()) {
                     Some((&(chain, index), result)) if !planted("chains: snapshot no steps") => {
                         let id = StepId { home, chain, index };
                         (ChainEntry::Step(id, result.get().unwrap_or_default()), Stage::Steps(id))
@@ -490,6 +523,7 @@ impl Chains {
                 (self.next, self.failed) = (self.next.max(next), self.failed.max(failed));
             }
             ChainEntry::Failure(number, account) => self.put_failure(number, account),
+            ChainEntry::Forgotten(home, closed_by) => self.put_forgotten(home, closed_by),
         }
         self.floor = self.lowest_open();
         Ok(rest)
@@ -530,6 +564,14 @@ impl Chains {
         self.other_bytes -= old.as_ref().map_or(0, step_bytes);
     }
 
+    fn put_forgotten(&mut self, home: Option<ShardId>, closed_by: Version) {
+        self.forgotten = self.forgotten.max(closed_by);
+        // A replay may still have receipts, if a rollback took the entry that dropped them.
+        if let Some(steps) = home.and_then(|home| self.steps.remove(&home)) {
+            self.other_bytes -= STEP_BYTES + steps.results.values().map(step_bytes).sum::<usize>();
+        }
+    }
+
     fn put_floor(&mut self, home: ShardId, floor: ChainNumber) {
         let steps = steps_of(&mut self.steps, home, &mut self.other_bytes);
         steps.floor = steps.floor.max(floor);
@@ -543,7 +585,6 @@ fn step_bytes(result: &Replies) -> usize {
     STEP_BYTES + result.heap_bytes()
 }
 
-/// A home's floor is kept for ever, so there is at most one of these for each shard of the cluster.
 fn steps_of<'a>(
     all: &'a mut BTreeMap<ShardId, Steps>,
     home: ShardId,
@@ -569,6 +610,29 @@ mod tests {
         assert_eq!(chains.step_receipts(), 0);
         assert_eq!(chains.check(step(4)), StepVerdict::Stale);
         assert_eq!(chains.check(step(5)), StepVerdict::New);
+    }
+
+    #[test]
+    fn a_forgotten_home_takes_no_memory_and_its_late_steps_are_refused_after_a_load_too() {
+        let (home, mut chains, mut log) = (ShardId(1), Chains::default(), Vec::new());
+        chains.record_step(StepId { home, chain: ChainNumber(4), index: 0 }, b"ran", None);
+        chains.raise_floor(home, ChainNumber(5));
+        let idle = chains.idle_homes().next().unwrap();
+        chains.forget(idle, Version(9));
+        chains.seal(&mut log);
+        let mut snapshot = Vec::new();
+        assert!(chains.snapshot_step(&mut ChainsCursor::default(), &mut snapshot, 1000));
+        for bytes in [log, snapshot] {
+            let (mut loaded, mut unread) = (Chains::default(), &bytes[..]);
+            // Each entry follows a byte that says its kind.
+            while let [_, rest @ ..] = unread {
+                unread = loaded.apply(rest).unwrap();
+            }
+            for it in [&loaded, &chains] {
+                assert_eq!(it.memory_bytes(), 0);
+                assert_eq!([8, 9].map(|at| it.may_have_forgotten(Version(at))), [true, false]);
+            }
+        }
     }
 
     #[test]

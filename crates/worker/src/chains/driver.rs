@@ -158,6 +158,7 @@ impl Driver {
         let Step { command, role } = step.expect("a closing is never sent");
         let (id, command) = (self.step_id(), command.as_bytes());
         let request = StepRequest {
+            open_after: view.frontier.cut[self.id.0],
             shard,
             id,
             after,

@@ -8,7 +8,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use bytes::Bytes;
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_dpr::{ChainNumber, ChainRecord, Edge, RanAt, ShardId, Time, WorldLine};
+use tidemark_dpr::{ChainNumber, ChainRecord, Edge, RanAt, ShardId, Time, Version, WorldLine};
 use tidemark_proto::{
     ChainClosed, HoldId, HoldRelease, Link, Member, ReplyLimit, StepResult, View, WorkerToClient,
     take_step,
@@ -355,7 +355,8 @@ impl Drive<'_, '_> {
             return Break(Halt::Waits);
         }
         self.buffer.clear();
-        let step = (self.driver.step_id(), step, self.driver.publisher);
+        // An attempt that has not left this worker cannot be late.
+        let step = ((self.driver.step_id(), Version(u64::MAX)), step, self.driver.publisher);
         let Some(version) = operation.run_step(self.cx, self.with, step, self.buffer) else {
             return self.put_off(Wait::Step(shard));
         };

@@ -15,15 +15,17 @@
 //! | [`checks`] | Says which shards must check a chain before it goes on |
 //! | [`driver`] | Knows how far one chain has got, and what it needs next |
 //! | [`drivers`] | Takes this worker's chains from step to step |
+//! | [`floors`] | Drops the receipts of chains that are over, and then forgets their homes |
 //! | [`peers`] | Carries steps to other workers, in batches |
 //! | [`queues`] | Keeps the chains that wait for a shard or a key |
-//! | [`serve`] | Runs other workers' steps, and drops the receipts and holds that are no longer needed |
+//! | [`serve`] | Runs other workers' steps, and drops the holds that are no longer needed |
 //! | [`withheld`] | Keeps those steps' results until they are mirrored |
 
 mod begin;
 mod checks;
 mod driver;
 mod drivers;
+mod floors;
 mod peers;
 mod queues;
 mod serve;
@@ -35,6 +37,7 @@ use tidemark_proto::{Busy, CheckRequest, Link, Outcome, StepResult, StepResults}
 use tidemark_store::StepRunner;
 
 use self::drivers::Drivers;
+use self::floors::Floors;
 use self::peers::Peers;
 use self::withheld::Withheld;
 use super::context::{Context, Timer};
@@ -46,6 +49,7 @@ use super::shard::{Shard, StepContext};
 #[derive(Default)]
 pub(super) struct Chains {
     drivers: Drivers,
+    floors: Floors,
     peers: Peers,
     withheld: Withheld,
     runner: StepRunner,
@@ -72,7 +76,7 @@ impl Chains {
     pub fn handle_results(&mut self, cx: &mut Context, now: Time, link: Link, reply: StepResults) {
         let Some(asked) = self.peers.take_answered(link, now) else { return };
         if cx.view.as_ref().is_some_and(|view| view.frontier.worldline == reply.worldline) {
-            serve::raise_floors(cx, now, &reply.floors);
+            self.floors.raise(cx, now, &reply.floors, reply.closed_by);
             serve::end_holds(cx, now, &reply.needless_holds);
         }
         self.drivers.handle_results(cx, now, asked, &reply.results);
@@ -201,7 +205,7 @@ impl Operation {
         self,
         cx: &mut Context,
         turn: &mut Turn,
-        (id, step, publisher): (StepId, Step, Option<u32>),
+        (id, step, publisher): ((StepId, Version), Step, Option<u32>),
         out: &mut Vec<u8>,
     ) -> Option<Version> {
         let run = Run::of(step.command);

@@ -10,13 +10,14 @@ use arrayvec::ArrayVec;
 use tidemark_command::Command;
 use tidemark_command::chain::Step;
 use tidemark_dpr::probe::planted;
-use tidemark_dpr::{ChainNumber, Now, ShardId, Time};
+use tidemark_dpr::{Now, Time};
 use tidemark_proto::{
     ChainRequest, HoldId, HoldRelease, Link, StepRequest, StepResult, StepResults, Steps, put_step,
     take_step,
 };
 use tidemark_store::{MAX_BATCH, Store};
 
+use super::floors::floors_here;
 use super::withheld::LastSteps;
 use super::{Chains, Operation, Turn};
 use crate::context::{CHORES_EVERY, Context, Timer};
@@ -102,6 +103,7 @@ impl Chains {
                 ChainRequest::Step(StepRequest {
                     shard,
                     id,
+                    open_after,
                     after,
                     versions_waited,
                     role,
@@ -113,7 +115,7 @@ impl Chains {
                         operation.run_step(
                             cx,
                             &mut with,
-                            (id, Step { command, role }, publisher),
+                            ((id, open_after), Step { command, role }, publisher),
                             &mut result,
                         )
                     });
@@ -131,7 +133,7 @@ impl Chains {
             }
             put_step(&answer, &mut results);
         }
-        let (floors, needless_holds) = match ours == Some(worldline) {
+        let ((floors, closed_by), needless_holds) = match ours == Some(worldline) {
             true => (
                 floors_here(cx, &steps.floors_of),
                 self.drivers.find_needless(cx, &steps.old_holds),
@@ -139,7 +141,7 @@ impl Chains {
             false => Default::default(),
         };
         let (worldline, results) = (steps.worldline, results.into());
-        let results = StepResults { worldline, results, floors, needless_holds };
+        let results = StepResults { worldline, results, floors, closed_by, needless_holds };
         self.withheld.send(cx, link, last_steps, results);
     }
 
@@ -171,27 +173,14 @@ impl Chains {
                 None => {}
             }
         }
-        raise_floors(cx, now, &floors_here(cx, &own));
+        let (floors, closed_by) = floors_here(cx, &own);
+        self.floors.raise(cx, now, &floors, closed_by);
+        self.floors.forget_homes(cx, now);
         let needless = self.drivers.find_needless(cx, &own_holds);
         end_holds(cx, now, &needless);
         if self.has_work() {
             cx.timers.set_by(Timer::Chains, now);
         }
-    }
-}
-
-fn floors_here(cx: &Context, homes: &[ShardId]) -> Vec<(ShardId, ChainNumber)> {
-    let homes = homes.iter().filter_map(|&home| cx.shards.get(home)).filter(|it| it.is_serving());
-    homes.map(|home| (home.id, home.receipts.chains().floor())).collect()
-}
-
-pub(super) fn raise_floors(cx: &mut Context, now: Time, floors: &[(ShardId, ChainNumber)]) {
-    if !floors.is_empty() {
-        change_shards(cx, now, |shard| {
-            floors
-                .iter()
-                .for_each(|&(home, floor)| shard.receipts.chains_mut().raise_floor(home, floor));
-        });
     }
 }
 
@@ -238,7 +227,7 @@ fn parts_of(mut account: &str) -> Vec<&str> {
     std::iter::from_fn(next).collect()
 }
 
-fn change_shards(cx: &mut Context, now: Time, mut change: impl FnMut(&mut Shard)) {
+pub(super) fn change_shards(cx: &mut Context, now: Time, mut change: impl FnMut(&mut Shard)) {
     let is_open = cx.is_open_for_work();
     for shard in cx.shards.iter_mut().filter(|it| is_open && it.may_log()) {
         change(shard);

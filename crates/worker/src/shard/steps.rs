@@ -174,7 +174,7 @@ impl Shard {
     pub fn run_step(
         &mut self,
         with: &mut StepContext,
-        id: StepId,
+        (id, open_after): (StepId, Version),
         step: Step,
         after: Option<Edge>,
         out: &mut Vec<u8>,
@@ -187,6 +187,10 @@ impl Shard {
                 reached("chains: a step's receipt answers");
                 out.extend_from_slice(result);
                 with.budget.spend(result.len());
+            }
+            StepVerdict::New if self.receipts.chains().may_have_forgotten(open_after) => {
+                reached("chains: a step is older than a forgotten home");
+                return Err(Outcome::Stale);
             }
             StepVerdict::New => {
                 let bytes = self.store.memory_bytes();

@@ -212,6 +212,17 @@ fn nor_can_additions_between_which_the_shard_is_loaded_again() {
 }
 
 #[test]
+fn a_shard_keeps_nothing_for_long_of_the_chains_that_are_over() {
+    let mut bank = Bank::new();
+    assert_whole(bank.chain(TRADE));
+    assert!(bank.shard(LAST).receipts.chains().memory_bytes() > 0);
+    bank.commit();
+    (0..3).for_each(|_| bank.pass_ms(2000));
+    assert_eq!(bank.shard(LAST).receipts.chains().memory_bytes(), 0);
+    assert_whole(bank.chain(TRADE));
+}
+
+#[test]
 fn chains_share_a_purse_but_not_with_one_that_would_spoil_it_and_that_one_does_not_starve() {
     let mut bank = Bank::new();
     bank.stall("debit b 30;incr c;incr a");

@@ -178,3 +178,24 @@ fn the_time_without_a_commit_is_dropped_once_the_leader_has_a_later_cut() {
     });
     assert_eq!(shown, [Some(12_000), None]);
 }
+
+#[test]
+#[should_panic(expected = "open bug E728:")]
+fn a_cut_that_has_stood_for_long_behind_persisted_versions_is_called_held_back() {
+    let last_commit = Some(LastCommit { versions: u64::MAX, age: Duration::from_secs(12) });
+    let survey = Survey { last_commit, ..Survey::default() };
+    let summary = summary_with(status(|_| false), vec![None; SHARDS], survey);
+    let verdict = summary["cluster"]["verdict"].as_str().unwrap();
+    assert!(!verdict.starts_with("Nothing is holding"), "open bug E728: {verdict}");
+}
+
+#[test]
+#[should_panic(expected = "open bug E727:")]
+fn an_archive_that_is_broken_is_shown() {
+    let mut status = status(|_| false);
+    let problem = Some("the bucket is gone".to_owned());
+    status.archive =
+        Some(tidemark_proto::ArchiveStatus { problem, cut: None, lag: Duration::from_secs(600) });
+    let summary = summary_of(status).to_string();
+    assert!(summary.contains("the bucket is gone"), "open bug E727: the page says nothing of it");
+}
