@@ -219,6 +219,13 @@ class Hold {
         return next;
     }
 
+    /// For the call that ends the action. `TIDEMARK_BUSY` would say that nothing was sent.
+    Use take_back() try {
+        return Use(state_, pass_on());
+    } catch (const Error &) {
+        throw InDoubtError(TIDEMARK_IN_DOUBT_FINAL, "the action returned while a call of its own was under way; its commands may have run, and nobody waits for their commit");
+    }
+
   private:
     std::shared_ptr<SessionState> state_;
 };
@@ -275,7 +282,7 @@ class Session {
             Session held(state, hold.pass_on());
             std::packaged_task<decltype(action(held))(Session &)> attempt(std::ref(action));
             attempt(held);
-            detail::Use use(state, hold.pass_on());
+            detail::Use use = hold.take_back();
             tidemark_status status = tidemark_end_action(use);
             if (status == TIDEMARK_AGAIN) continue;
             detail::check(status, use);

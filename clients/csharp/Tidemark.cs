@@ -5,6 +5,7 @@ using System;
 using System.Collections.Generic;
 using System.Globalization;
 using System.Linq;
+using System.Runtime.CompilerServices;
 using System.Runtime.InteropServices;
 using System.Text;
 using System.Threading;
@@ -42,7 +43,7 @@ namespace Tidemark
 
     public sealed class InDoubtException : TidemarkException
     {
-        internal InDoubtException(Status status) : base(status) { }
+        internal InDoubtException(Status status, string message = null) : base(status, message) { }
         public bool IsFinal => Status == Status.InDoubtFinal;
     }
 
@@ -198,9 +199,11 @@ namespace Tidemark
         /// Calls the action between `tidemark_begin_action` and `tidemark_end_action`, as often as that asks.
         /// Returns or throws what the action did, once that is committed.
         /// Its argument is good until it returns. Meanwhile this object refuses other threads, and code that a Poll resumes.
+        /// An async action is refused, since it would return at its first await.
         /// </summary>
         public T Run<T>(Func<Session, T> action)
         {
+            CheckBlocks(action);
             bool hasBegun = false;
             try
             {
@@ -219,7 +222,18 @@ namespace Tidemark
             }
         }
 
-        public void Run(Action<Session> action) => Run(it => { action(it); return 0; });
+        public void Run(Action<Session> action)
+        {
+            CheckBlocks(action);
+            Run(it => { action(it); return 0; });
+        }
+
+        static void CheckBlocks(Delegate action)
+        {
+            if (action == null) throw new TidemarkException(Status.BadArgument, "the action is null");
+            if (action.Method.IsDefined(typeof(AsyncStateMachineAttribute), false) || action.Method.ReturnType.GetMethod("GetAwaiter", Type.EmptyTypes) != null)
+                throw new TidemarkException(Status.BadArgument, "an action cannot be async or return a task; make blocking calls in it, or start a chain on the queue");
+        }
 
         void BeginAction()
         {
@@ -245,10 +259,21 @@ namespace Tidemark
             ? shared.Holder == this
             : shared.Holder == null || (shared.Runner == Thread.CurrentThread && shared.RunnerDepth == CompletionQueue.Depth);
 
-        bool EndAction() => Use(it =>
+        bool EndAction() => Native.Unaborted(() =>
         {
-            var status = Native.tidemark_end_action(it);
-            return status != Status.Again && Checked(status, true);
+            // Its errors say that nothing was sent, which is not so of the action.
+            try { Enter(); }
+            catch (TidemarkException error)
+            {
+                var why = error.Status == Status.Busy ? "returned while a call of its own was under way" : "lost its session, which has been disposed of";
+                throw new InDoubtException(Status.InDoubtFinal, $"the action {why}; its commands may have run, and nobody waits for their commit");
+            }
+            try
+            {
+                var status = Native.tidemark_end_action(handle);
+                return status != Status.Again && Checked(status, true);
+            }
+            finally { Leave(); }
         });
 
         /// <summary>If no command is in doubt, it throws with the status Nothing.</summary>

@@ -48,4 +48,8 @@ int main(int, char **argv) {
         action.execute("PING");
     });
     assert(session.issued() == 3);
+
+    auto leaves_a_call = [&](Session &action) { queue.execute(action, command("INCR", "left"), [](const Completion &) {}); };
+    assert(status_of([&] { other.run(leaves_a_call); }) == TIDEMARK_IN_DOUBT_FINAL);
+    while (queue.pending() > 0) queue.poll(1s);
 }

@@ -86,6 +86,20 @@ static class Misuse
         Gives(Status.Busy, () => ended.Execute("PING"));
     }
 
+    static void RunNeverSaysThatACommandUnderWayWasNotSent(Session session)
+    {
+        using (var queue = new CompletionQueue())
+        {
+            Gives(Status.BadArgument, () => session.Run(async it => { await queue.Execute(it, "INCR", "left"); }));
+            Gives(Status.BadArgument, () => session.Run(new Action<Session>(async it => await queue.Execute(it, "INCR", "left"))));
+            Gives(Status.BadArgument, () => session.Run(it => queue.Execute(it, "INCR", "left")));
+            Expect(0, queue.Pending);
+            Gives(Status.InDoubtFinal, () => session.Run(it => { queue.Execute(it, "INCR", "left"); }));
+            while (queue.Pending > 0) queue.Poll(1000);
+        }
+        Gives(Status.InDoubtFinal, () => session.Run(it => { it.Execute("INCR", "left"); it.Dispose(); }));
+    }
+
     static void Main(string[] args)
     {
         Gives(Status.BadArgument, () => new Client(null));
@@ -116,6 +130,7 @@ static class Misuse
 
         AnAbortedCommandIsInDoubtUntilItIsResolved(session, int.Parse(args[2]));
         RunAdmitsOnlyItsAction(session, client.Session());
+        RunNeverSaysThatACommandUnderWayWasNotSent(client.Session());
 
         var queue = new CompletionQueue();
         var echo = queue.Execute(session, "ECHO", "épée");

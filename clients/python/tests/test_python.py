@@ -21,7 +21,7 @@ from cluster import Cluster, paused
 
 import tidemark
 import tidemark.asyncio
-from tidemark._gateways import NoAnswer, NotSent, Request
+from tidemark._gateways import NEEDS_CLUSTER, NoAnswer, NotSent, Request
 
 EXAMPLE = Path(__file__).parents[3] / "examples" / "trade.py"
 
@@ -323,15 +323,14 @@ class Python(unittest.TestCase):
 
             async def pass_replies():
                 while data := await far.read(1 << 16):
-                    to_near.write(data)
+                    to_near.write(data.replace(b"$3\r\ncut\r\n", b"-TRYAGAIN this gateway cannot learn the cluster's state just now\r\n"))
 
             with contextlib.closing(to_near), contextlib.closing(to_far):
                 replies = asyncio.create_task(pass_replies())
                 while data := await near.read(1 << 16):
-                    if b"DOWN" in data:
-                        to_near.write(b"-TRYAGAIN this gateway cannot learn the cluster's state just now\r\n")
-                    elif b"SESSION" not in data:
-                        to_far.write(data)
+                    # The echo keeps the refusal's place among the replies.
+                    if b"SESSION" not in data:
+                        to_far.write(data.replace(NEEDS_CLUSTER, b"*2\r\n$4\r\nECHO\r\n$3\r\ncut\r\n"))
                 replies.cancel()
 
         async def play():

@@ -17,7 +17,9 @@ from typing import Any, Generic, TypeVar
 
 import redis
 
-from ._gateways import ASIDE_TIMEOUT_S, SUSPECT_AFTER_S, Gateways, NoAnswer, NotSent, Request, Server, aside, failure
+from . import _forks
+from ._gateways import ASIDE_TIMEOUT_S, NEEDS_CLUSTER, SUSPECT_AFTER_S, Gateways, NoAnswer, NotSent, Request, Server, aside, failure
+from ._refusals import is_out_of_touch
 from ._replies import Replies
 
 T = TypeVar("T")
@@ -52,8 +54,14 @@ class Background(Generic[T]):
 class Connection:
     def __init__(self, gateways: Gateways, server: Server, timeout_s: float):
         self._inner = gateways.new_connection(server, **gateways.shorter_timeouts(server, timeout_s))
-        self._inner.connect()
-        self.socket = self._inner._sock
+        for tries_left in reversed(range(_forks.MAX_SET_UPS)):
+            forks = _forks.count()
+            self._inner.connect()
+            self.socket = self._inner._sock
+            _forks.keep_from_children(self, self.socket)
+            if forks == _forks.count() or not tries_left:
+                break
+            self.close()
         self.socket.setblocking(False)
         self.replies = Replies()
 
@@ -78,6 +86,7 @@ class Connections:
         # takes it out, and puts it back only after reading. A call that ends early drops it.
         self._idle: dict[tuple[int, Server, bool], list[Connection]] = {}
         self._pings: dict[tuple[int, Server], Background[Any]] = {}
+        self._checks: dict[tuple[int, Server], Background[bool]] = {}
 
     def exchange(self, groups: list[list[Request]]) -> list["Exchange"]:
         """Sends each request once, and gives the ended exchanges. Each group has one server and one connection."""
@@ -85,6 +94,11 @@ class Connections:
         try:
             while going := [it for it in going if it.advance()]:
                 _await_any(going)
+        except BaseException:
+            for it in going:
+                if not it.first.is_aside:
+                    self._suspect(it.first.server)
+            raise
         finally:
             for it in exchanges:
                 if it.connection:  # It has failed, or the call was interrupted.
@@ -117,6 +131,19 @@ class Connections:
             ping = self._pings[os.getpid(), server] = Background(lambda: self.exchange([[request]])[0].results[0])
         return ping
 
+    def _suspect(self, server: Server) -> None:
+        """Leaves a server that is silent, or cut off from its cluster. Callers that are all interrupted first would never learn that."""
+
+        def check() -> bool:
+            time.sleep(SUSPECT_AFTER_S)
+            if not self.gateways.is_closed and is_out_of_touch(self.exchange([[aside(server, NEEDS_CLUSTER)]])[0].results[0]):
+                self.gateways.leave(server)
+            return True
+
+        latest = self._checks.get((os.getpid(), server))
+        if latest is None or latest.outcome is not None:
+            self._checks[os.getpid(), server] = Background(check)
+
     def close(self) -> None:
         idle, self._idle = self._idle, {}
         for connections in list(idle.values()):
@@ -129,7 +156,7 @@ class Exchange:
 
     def __init__(self, connections: Connections, requests: list[Request]):
         first, gateways = requests[0], connections.gateways
-        self._connections, self._first, self._count = connections, first, len(requests)
+        self._connections, self.first, self._count = connections, first, len(requests)
         timeout_s = max(it.timeout_s for it in requests)
         self._silence_limit_s = (gateways.timeout_s(first.server) or math.inf) + first.blocks_s
         # When bytes last moved, and when the server last showed in any way that it is alive.
@@ -153,7 +180,7 @@ class Exchange:
                 self._transfer()
             if self.connection and len(self.results) == self._count:
                 connection, self.connection = self.connection, None
-                self._connections.put_back(self._first, connection)
+                self._connections.put_back(self.first, connection)
                 self.ended_s = time.monotonic()
                 return False
             self.wait_s = min(self._check_time(), self._watch(), MAX_WAIT_S if self.connection else CONNECT_POLL_S)
@@ -204,11 +231,11 @@ class Exchange:
     def _watch(self) -> float:
         """Raises if the server is silent, and its caller can turn to another. Returns when to look again."""
         now_s = time.monotonic()
-        if not self._first.has_fallback:
+        if not self.first.has_fallback:
             return math.inf
         if now_s < self._alive_s + SUSPECT_AFTER_S:
             return self._alive_s + SUSPECT_AFTER_S - now_s
-        self._ping = self._ping or self._connections.ping(self._first.server)
+        self._ping = self._ping or self._connections.ping(self.first.server)
         pong = self._ping.outcome
         if isinstance(pong, (NotSent, NoAnswer)) or (pong is None and now_s >= self._ping.began_s + ASIDE_TIMEOUT_S):
             raise redis.TimeoutError(f"the server is silent: {pong or 'it has not answered a PING'}")

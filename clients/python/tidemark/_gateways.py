@@ -14,6 +14,7 @@ from redis import ConnectionPool, Redis, exceptions
 from ._commands import Conversion
 from ._errors import Command
 from ._routes import Routes, Worker
+from ._tls import SharedTls
 
 # The first connection would import `email.parser` and `encodings.idna`, to read redis-py's version and to encode a
 # host's name. A child that another thread forked meanwhile would wait for ever for their locks.
@@ -29,6 +30,9 @@ _IMMUTABLE = frozenset([str, bytes, int, float])
 # is sent a PING on another connection, and is silent if that is not answered in time either.
 SUSPECT_AFTER_S, ASIDE_TIMEOUT_S = 0.25, 1.0
 PING = b"*1\r\n$4\r\nPING\r\n"
+# It lists the first and last slot of each shard that is out of service. A server that is cut off from
+# its cluster answers PING, but gives this TRYAGAIN.
+NEEDS_CLUSTER = b"*2\r\n$8\r\nTIDEMARK\r\n$4\r\nDOWN\r\n"
 
 # A gateway, by its number, or a worker.
 Server = int | Worker
@@ -52,6 +56,8 @@ class Request(NamedTuple):
     is_aside: bool = False
     # How long its command may block, beyond any timeout. Such a request has a connection to itself.
     blocks_s: float = 0.0
+    # The session's command that it carries, if any.
+    command: Command = ()
 
 
 def aside(server: Server, packed: bytes = PING) -> Request:
@@ -100,6 +106,7 @@ class Gateways:
         # A session stays in the database of the gateway that happened to start it.
         if len({int(it.connection_kwargs.get("db", 0)) for it in self._pools} & {*DATABASES}) > 1:
             raise ValueError("give every gateway's URL the same database")
+        self._tls = {pool: SharedTls() for pool in self._pools}
         self._encoder = self._pools[0].get_encoder()
         settings = self._pools[0].connection_kwargs
         shape = {name: settings[name] for name in _REPLY_SETTINGS if name in settings}
@@ -124,6 +131,13 @@ class Gateways:
             self.preferred = following
         return following
 
+    def leave(self, server: Server) -> None:
+        """Turns later calls away from a server that has failed."""
+        if isinstance(server, int):
+            self.pass_over(server)
+        else:
+            server.note_failure()
+
     def _pool(self, server: Server) -> Any:
         return self._pools[server if isinstance(server, int) else server.gateway]
 
@@ -139,7 +153,9 @@ class Gateways:
             greet = _greet_worker_async if is_async else _greet_worker
             own = options.get("redis_connect_func") or pool.connection_class.on_connect
             options.update(host=server.host, port=server.port, redis_connect_func=functools.partial(greet, own))
-        return pool.connection_class(**options)
+        connection = pool.connection_class(**options)
+        self._tls[pool].lend_to(connection)
+        return connection
 
     def shorter_timeouts(self, server: Server, timeout_s: float) -> dict[str, float]:
         """The overrides that make a connection give up in that time, if it would not anyway."""

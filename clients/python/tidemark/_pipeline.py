@@ -6,16 +6,22 @@ awaits a future, so cancelling it can neither leave half a request nor shift the
 
 import asyncio
 import math
+import os
+import socket
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
 import redis
 
-from ._gateways import PING, SUSPECT_AFTER_S, Gateways, NoAnswer, NotSent, Request, Server, aside, failure
-from ._refusals import code_of
+from . import _forks
+from ._gateways import NEEDS_CLUSTER, PING, SUSPECT_AFTER_S, Gateways, NoAnswer, NotSent, Request, Server, aside, failure
+from ._refusals import is_out_of_touch
 from ._replies import Replies
+from ._routes import keys_of, slot_of
 
 # Replies come in order, so new requests avoid a connection whose oldest has waited this long.
 STALLED_AFTER_S = 0.05
@@ -23,25 +29,38 @@ STALLED_AFTER_S = 0.05
 MAX_CONNECTIONS = 16
 # Workers are many, and are sent no command that waits.
 MAX_WORKER_CONNECTIONS = 4
-READ_BYTES = 64 << 10
-# A server that is cut off from its cluster answers PING, but gives this TRYAGAIN.
-NEEDS_CLUSTER = b"*2\r\n$8\r\nTIDEMARK\r\n$4\r\nDOWN\r\n"
+# To one server at once. Each blocking command may need a connection, and thousands of handshakes
+# together would stop the event loop for longer than a PING may take.
+MAX_CONNECTING = 64
+CHUNK_BYTES = 64 << 10
+# What a server has said of the shards that are down is used for this long.
+OUTLOOK_LASTS_S = 2.0
 
 
 class Pipeline:
     """One connection. Once it fails it is never used again.
 
-    With a way to `ping` its server, it fails as soon as that is silent.
+    It times out by silence, since a large value may take any time on a slow link. With a way to
+    `ping` its server, it fails as soon as that is silent too. It calls `on_late` while a reply is.
     """
 
-    def __init__(self, gateways: Gateways, server: Server, ping: Callable[[], asyncio.Future[Any]] | None):
+    def __init__(
+        self, gateways: Gateways, server: Server, connecting: asyncio.Semaphore, ping: Callable[[], asyncio.Future[Any]] | None, on_late: Callable[[], None] | None
+    ):
+        self._pid = os.getpid()
         self._loop = asyncio.get_running_loop()
         self._timeout_s = gateways.timeout_s(server) or math.inf
         self._blocks_s = 0.0
-        self._ping = ping
-        self._connection = gateways.new_connection(server, socket_timeout=None)
-        # When each request was made, and who waits for it. The last few are also in `_unsent`.
-        self._owed: deque[tuple[float, asyncio.Future[Any]]] = deque()
+        self._ping, self._on_late = ping, on_late
+        self._new_connection = partial(gateways.new_connection, server, socket_timeout=None)
+        self._connecting = connecting
+        self._connection: Any = None
+        self._socket: Any = None
+        # When each request was made, where its bytes end, and who waits for it. The last few are also in `_unsent`.
+        self._owed: deque[tuple[float, int, asyncio.Future[Any]]] = deque()
+        self._queued_bytes = 0
+        # When bytes last came, or some of the oldest request's left. A dead server's socket takes later ones too.
+        self._moved_s = -math.inf
         self._unsent: list[bytes] = []
         self._has_unsent = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
@@ -59,7 +78,8 @@ class Pipeline:
         self._blocks_s = blocks_s
         if blocks_s:
             result.add_done_callback(self._end_if_cancelled)
-        self._owed.append((self._loop.time(), result))
+        self._queued_bytes += len(packed)
+        self._owed.append((self._loop.time(), self._queued_bytes, result))
         self._unsent.append(packed)
         self._has_unsent.set()
         if self._timer is None:
@@ -70,8 +90,9 @@ class Pipeline:
         if not self.is_open:
             return
         self.is_open = False
+        self._hang_up()
         sent = len(self._owed) - len(self._unsent)
-        for place, (_, result) in enumerate(self._owed):
+        for place, (_, _, result) in enumerate(self._owed):
             if not result.done():
                 result.set_result(failure(NoAnswer if place < sent else NotSent, cause))
         self._owed.clear()
@@ -79,44 +100,60 @@ class Pipeline:
         if self.task is not asyncio.current_task(self._loop):
             self.task.cancel()
 
+    def _hang_up(self) -> None:
+        """Closing would tell the server nothing while another process has a copy of the socket."""
+        if self._socket is not None and self._pid == os.getpid():
+            with suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)
+
     def _end_if_cancelled(self, result: asyncio.Future[Any]) -> None:
         """Otherwise the command would go on waiting, and take an element that nobody asks for."""
         if result.cancelled():
             self.fail(asyncio.CancelledError())
 
+    def _silent_since_s(self) -> float | None:
+        return max(self._owed[0][0], self._moved_s) if self._owed else None
+
     def _watch(self) -> None:
         self._timer = None
-        if not self._owed:
+        if (since_s := self._silent_since_s()) is None:
             return
-        waited_s = self.waited_s()
-        left_s = self._timeout_s + self._blocks_s - waited_s
+        silent_s = self._loop.time() - since_s
+        left_s = self._timeout_s + self._blocks_s - silent_s
         if left_s <= 0:
             return self.fail(redis.TimeoutError(f"no reply within {self._timeout_s} s"))
-        if self._ping:
-            left_s = min(left_s, SUSPECT_AFTER_S)
-            if waited_s >= SUSPECT_AFTER_S:
-                self._ping().add_done_callback(partial(self._judge, self._owed[0]))
-        if left_s < math.inf:
-            self._timer = self._loop.call_later(left_s, self._watch)
+        if self._ping and silent_s >= SUSPECT_AFTER_S:
+            self._ping().add_done_callback(partial(self._judge, since_s))
+        else:
+            self._tell_if_late()
+        self._timer = self._loop.call_later(min(left_s, SUSPECT_AFTER_S), self._watch)
 
-    def _judge(self, oldest: object, pong: asyncio.Future[Any]) -> None:
-        is_still_owed = self._owed and self._owed[0] is oldest
-        if is_still_owed and isinstance(pong.result(), (NotSent, NoAnswer)):
+    def _judge(self, since_s: float, pong: asyncio.Future[Any]) -> None:
+        if not isinstance(pong.result(), (NotSent, NoAnswer)):
+            self._tell_if_late()
+        elif self._silent_since_s() == since_s:
             self.fail(redis.TimeoutError(f"the server is silent: {pong.result()}"))
+
+    def _tell_if_late(self) -> None:
+        if self._on_late and self.waited_s() >= SUSPECT_AFTER_S:
+            self._on_late()
 
     async def _run(self) -> None:
         writer = None
         try:
             # An eager task starts inside `__init__`, and must not fail before its first request.
             await asyncio.sleep(0)
-            await self._connection.connect()
+            async with self._connecting:
+                await self._connect()
             writer = self._loop.create_task(self._write())
             replies, stream = Replies(), self._connection._reader
             while self.is_open:
-                for reply in replies.read(await stream.read(READ_BYTES)):
+                received = await stream.read(CHUNK_BYTES)
+                self._moved_s = self._loop.time()
+                for reply in replies.read(received):
                     if len(self._owed) == len(self._unsent):
                         raise redis.ConnectionError(f"the server said, unasked: {reply}")
-                    _, result = self._owed.popleft()
+                    _, _, result = self._owed.popleft()
                     if not result.done():
                         result.set_result(reply)
         except (Exception, asyncio.CancelledError) as error:
@@ -124,15 +161,34 @@ class Pipeline:
         finally:
             if writer is not None:
                 writer.cancel()
+            if self._connection is not None:
+                await self._connection.disconnect(nowait=True)
+
+    async def _connect(self) -> None:
+        for tries_left in reversed(range(_forks.MAX_SET_UPS)):
+            forks, self._connection = _forks.count(), self._new_connection()
+            await self._connection.connect()
+            self._socket = self._connection._writer.get_extra_info("socket")
+            _forks.keep_from_children(self, self._socket)
+            if forks == _forks.count() or not tries_left:
+                return
+            self._hang_up()
             await self._connection.disconnect(nowait=True)
 
     async def _write(self) -> None:
+        written_bytes = 0
         try:
-            # redis-py would connect again by itself, and replies would go to the wrong callers.
-            while await self._has_unsent.wait() and self.is_open and self._connection.is_connected:
+            while await self._has_unsent.wait():
                 self._has_unsent.clear()
-                batch, self._unsent = self._unsent, []
-                await self._connection.send_packed_command(batch)
+                batch, self._unsent = b"".join(self._unsent), []
+                for start in range(0, len(batch), CHUNK_BYTES):
+                    # redis-py would connect again by itself, and replies would go to the wrong callers.
+                    if not (self.is_open and self._connection.is_connected):
+                        return
+                    await self._connection.send_packed_command([batch[start : start + CHUNK_BYTES]])
+                    if self._owed and self._owed[0][1] > written_bytes + start:
+                        self._moved_s = self._loop.time()
+                written_bytes += len(batch)
         except Exception as error:
             self.fail(error)
 
@@ -148,8 +204,11 @@ class Pipelines:
 
     def __init__(self, gateways: Gateways):
         self._gateways = gateways
-        self._groups: dict[tuple[Server, bool, bool, bool, bool], list[Pipeline]] = {}
+        self._groups: dict[tuple[Server, bool, bool, bool, bool, bool], list[Pipeline]] = {}
         self._pongs: dict[tuple[Server, bytes], asyncio.Future[Any]] = {}
+        self._connecting: dict[tuple[Server, bool], asyncio.Semaphore] = {}
+        # When each server last listed the shards that are down, and where each one's slots begin and end.
+        self._outlooks: dict[Server, tuple[float, list[int]]] = {}
 
     def _ping(self, server: Server, packed: bytes = PING) -> asyncio.Future[Any]:
         """One at a time."""
@@ -162,12 +221,8 @@ class Pipelines:
         """Leaves a server that is silent, or cut off from its cluster. Callers that all give up first would never learn that."""
 
         def judge(pong: asyncio.Future[Any]) -> None:
-            if not isinstance(pong.result(), (NotSent, NoAnswer)) and code_of(pong.result()) != "TRYAGAIN":
-                return
-            if isinstance(server, int):
-                self._gateways.pass_over(server)
-            else:
-                server.note_failure()
+            if is_out_of_touch(pong.result()):
+                self._gateways.leave(server)
 
         def ask() -> None:
             if not self._gateways.is_closed:
@@ -176,13 +231,32 @@ class Pipelines:
         # Not at once, since a loop that is ending cancels its tasks, and must be given no new one.
         asyncio.get_running_loop().call_later(SUSPECT_AFTER_S, ask)
 
+    def _look(self, server: Server) -> None:
+        """Asks which shards are down, unless that has just been done."""
+        clock = asyncio.get_running_loop().time
+
+        def note(answer: asyncio.Future[Any]) -> None:
+            slots = answer.result() if isinstance(answer.result(), list) else []
+            self._outlooks[server] = clock(), [slot + at % 2 for at, slot in enumerate(slots)]
+
+        if server not in self._outlooks or clock() >= self._outlooks[server][0] + SUSPECT_AFTER_S:
+            self._ping(server, NEEDS_CLUSTER).add_done_callback(note)
+
+    def _is_for_down_shard(self, request: Request) -> bool:
+        """Such a request waits out the cluster's timeout, and would hold up all behind it."""
+        seen_s, bounds = self._outlooks.get(request.server, (0.0, []))
+        if not (bounds and request.command) or asyncio.get_running_loop().time() > seen_s + OUTLOOK_LASTS_S:
+            return False
+        return any(bisect_right(bounds, slot_of(bytes(self._gateways.encode(key)))) % 2 for key in keys_of(request.command))
+
     def send(self, request: Request) -> asyncio.Future[Any]:
-        server, _, may_wait, _, has_fallback, is_aside, blocks_s = request
-        group = self._groups.setdefault((server, may_wait, has_fallback, is_aside, blocks_s > 0), [])
+        server, _, may_wait, _, has_fallback, is_aside, blocks_s, _ = request
+        is_down = not blocks_s and self._is_for_down_shard(request)
+        group = self._groups.setdefault((server, may_wait, has_fallback, is_aside, blocks_s > 0, is_down), [])
         # Quick requests keep to one connection while it moves, so that many share each write.
         is_moving = group and not may_wait and group[0].is_open and group[0].waited_s() <= STALLED_AFTER_S
         if blocks_s:
-            best = self._unshared(group, server)
+            best = self._unshared(group, request)
         else:
             best = group[0] if is_moving else self._least_held_up(group, request)
         result = best.send(request.packed, blocks_s)
@@ -191,13 +265,20 @@ class Pipelines:
             result.add_done_callback(lambda _: timer.cancel())
         return result
 
-    def _unshared(self, group: list[Pipeline], server: Server) -> Pipeline:
+    def _open(self, request: Request) -> Pipeline:
+        server = request.server
+        ping = partial(self._ping, server) if request.has_fallback or request.blocks_s else None
+        connecting = self._connecting.setdefault((server, request.blocks_s > 0), asyncio.Semaphore(MAX_CONNECTING))
+        on_late = None if request.is_aside or request.blocks_s else partial(self._look, server)
+        return Pipeline(self._gateways, server, connecting, ping, on_late)
+
+    def _unshared(self, group: list[Pipeline], request: Request) -> Pipeline:
         idle = [pipeline for pipeline in group if pipeline.is_idle()]
         for spare in idle[MAX_CONNECTIONS:]:
             spare.fail(redis.ConnectionError("the connection is not needed"))
         group[:] = (pipeline for pipeline in group if pipeline.is_open)
         if not idle:
-            group.append(Pipeline(self._gateways, server, partial(self._ping, server)))
+            group.append(self._open(request))
         return idle[0] if idle else group[-1]
 
     def _least_held_up(self, group: list[Pipeline], request: Request) -> Pipeline:
@@ -206,8 +287,7 @@ class Pipelines:
         group[:] = (pipeline for pipeline in group if pipeline.is_open)
         best = min(group, key=Pipeline.waited_s, default=None)
         if best is None or (best.waited_s() > STALLED_AFTER_S and len(group) < most):
-            check = partial(self._ping, request.server) if request.has_fallback else None
-            best = Pipeline(self._gateways, request.server, check)
+            best = self._open(request)
             group.append(best)
         return best
 

@@ -52,6 +52,11 @@ def code_of(error: Exception) -> str | None:
     return text_of(error).partition(" ")[0] if is_reply else None
 
 
+def is_out_of_touch(answer: Any) -> bool:
+    """Whether this answer to `NEEDS_CLUSTER` shows that its server is silent, or cut off from its cluster."""
+    return isinstance(answer, (NotSent, NoAnswer)) or code_of(answer) == "TRYAGAIN"
+
+
 def may_do_better(error: Exception) -> bool:
     """Whether another gateway, or a later attempt, may be answered."""
     return isinstance(error, (NotSent, NoAnswer)) or code_of(error) in ("TRYAGAIN", "INDOUBT")

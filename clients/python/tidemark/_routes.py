@@ -60,6 +60,19 @@ def _key_at(name: bytes) -> int | None:
     return None if name in _WAITING else _KEY_AT.get(name, 1)
 
 
+def keys_of(command: Command) -> list[Any]:
+    """A key for each shard that the command goes to."""
+    name = _word(command[0])
+    if name != b"CHAIN":
+        return list(command[_KEY_AT.get(name, 1) :][:1])
+    is_order = len(command) > 4 and _word(command[1]) == b"ONCE"
+    keys, at = ([command[2]], 4) if is_order else ([], 1)
+    while at + 2 < len(command) and (count := _word(command[at])).isdigit():
+        keys.append(command[at + 2])
+        at += 1 + int(count)
+    return keys
+
+
 def slot_of(key: bytes) -> int:
     """As in Redis Cluster, only the text inside the first `{…}` counts, if there is any."""
     start = key.find(b"{") + 1

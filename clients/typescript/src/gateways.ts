@@ -30,7 +30,7 @@ export class Gateways {
   readonly routes?: Routes;
   /** Whether the application asked for every integer as a string. */
   readonly stringNumbers: boolean;
-  /** How long a request waits for its reply. */
+  /** How long a request bears a silence. */
   readonly timeoutMs: number;
   /** The gateway to try first. */
   preferred = 0;

@@ -43,6 +43,18 @@ export function blockingTimeMs(command: Command): number {
   return timeMs;
 }
 
+/** A key for each shard that the command goes to. */
+export function keysOf(command: Argument[]): Argument[] {
+  const name = `${command[0]}`.toUpperCase();
+  if (name !== "CHAIN") return command.slice(KEY_AT.get(name) ?? 1).slice(0, 1);
+  const isOrder = command.length > 4 && /^once$/i.test(`${command[1]}`);
+  const keys = isOrder ? [command[2]] : [];
+  for (let at = isOrder ? 4 : 1; at + 2 < command.length && /^\d+$/.test(`${command[at]}`); at += 1 + Number(`${command[at]}`)) {
+    keys.push(command[at + 2]);
+  }
+  return keys;
+}
+
 /** CRC-16/XMODEM of each byte. */
 const CRC = Uint16Array.from({ length: 256 }, (_, byte) => {
   let crc = byte << 8;

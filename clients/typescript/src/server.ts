@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Redis, type RedisOptions } from "ioredis";
 
 import type { Argument } from "./errors.js";
+import { keysOf, slotOf } from "./routes.js";
 
 /** Replies come in order, so new requests avoid a connection whose oldest has waited this long. */
 const STALLED_AFTER_MS = 50;
@@ -18,6 +19,8 @@ const MAX_WORKER_CONNECTIONS = 4;
  */
 const SUSPECT_AFTER_MS = 250;
 const ASIDE_TIMEOUT_MS = 1000;
+/** What a server has said of the shards that are down is used for this long. */
+const OUTLOOK_LASTS_MS = 2000;
 /** A timer that is set for longer fires at once. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
 
@@ -31,9 +34,18 @@ export type Result =
   /** The request may have reached the server, and its reply will never be read. */
   | { kind: "no answer"; code?: undefined; error: Error };
 
+/** Node's own record of a socket, which is the only one that shows how far a large write has come. */
+interface Handle {
+  bytesWritten: number;
+  writeQueueSize: number;
+  /** Under TLS. */
+  _parent?: Handle;
+}
+
 /**
- * One connection. Once it fails it is never used again. With a way to `ping` its server, it fails as
- * soon as that is silent.
+ * One connection. Once it fails it is never used again. It times out by silence, since a large value
+ * may take any time on a slow link. With a way to `ping` its server, it fails as soon as that is silent too.
+ * It calls `onLate` while a reply is.
  */
 class Pipeline {
   readonly #redis: Redis;
@@ -41,7 +53,13 @@ class Pipeline {
   readonly #setUp: Promise<Error | undefined>;
   /** When each unanswered request was made, oldest first. */
   readonly #owed: number[] = [];
-  #answers = 0;
+  readonly #timeoutMs: number;
+  #blocksMs = 0;
+  /** When bytes last came, or left after waiting for room. A dead server's socket takes them while it has room. */
+  #movedMs = -Infinity;
+  /** How many bytes had left at the last look, if more were waiting then. */
+  #stuckAt?: number;
+  #failure?: Error;
   #isSetUp = false;
   /** Ends the setting up, if that is still under way. */
   #abort!: (error: Error) => void;
@@ -49,10 +67,12 @@ class Pipeline {
   isOpen = true;
 
   constructor(
-    options: RedisOptions,
+    { commandTimeout, ...options }: RedisOptions,
     isWorker = false,
     private readonly ping?: () => Promise<Result>,
+    private readonly onLate?: () => void,
   ) {
+    this.#timeoutMs = commandTimeout || Infinity;
     const redis = (this.#redis = new Redis(options));
     redis.on("close", () => (this.isOpen = false));
     // The event has the reason, such as a wrong password; `connect` says only that it failed.
@@ -60,7 +80,11 @@ class Pipeline {
     // Otherwise a worker would forward what has moved, and the routes would never be put right.
     const greet = () => isWorker && void redis.call("TIDEMARK", "REDIRECT").catch(() => {});
     this.#setUp = Promise.race([failure, redis.connect().then(greet)]).then(
-      () => void (this.#isSetUp = true),
+      () => {
+        this.#isSetUp = true;
+        redis.stream.on("data", () => (this.#movedMs = performance.now()));
+        return undefined;
+      },
       (error: Error) => (this.close(), error),
     );
   }
@@ -73,9 +97,10 @@ class Pipeline {
     return this.#owed.length > 0 ? performance.now() - this.#owed[0] : 0;
   }
 
-  send(name: string, args: Argument[]): Promise<Result> {
+  send(name: string, args: Argument[], blocksMs = 0): Promise<Result> {
     this.#owed.push(performance.now());
-    if (this.ping && !this.#isWatched) void this.#watch(this.ping);
+    this.#blocksMs = blocksMs;
+    if (!this.#isWatched) void this.#watch();
     return this.#isSetUp ? this.#write(name, args) : this.#setUp.then((error) => this.#write(name, args, error));
   }
 
@@ -106,37 +131,57 @@ class Pipeline {
       return this.#answered({ kind: "refused", code: error.message.split(" ", 1)[0], error });
     }
     this.close();
-    return { kind: "no answer", error };
+    return { kind: "no answer", error: this.#failure ?? error };
   };
 
   #answered(result: Result): Result {
     this.#owed.shift();
-    this.#answers++;
     return result;
   }
 
-  async #watch(ping: () => Promise<Result>): Promise<void> {
+  /** Looks how far the writes have come, and gives the start of the silence, if a reply is owed. */
+  #silentSinceMs(): number | undefined {
+    const outer = (this.#redis.stream as unknown as { _handle?: Handle } | undefined)?._handle;
+    const { bytesWritten = 0, writeQueueSize = 0 } = outer?._parent ?? outer ?? {};
+    const leftBytes = bytesWritten - writeQueueSize;
+    if (leftBytes > (this.#stuckAt ?? Infinity)) this.#movedMs = performance.now();
+    this.#stuckAt = writeQueueSize > 0 ? leftBytes : undefined;
+    return this.isOpen && this.#owed.length > 0 ? Math.max(this.#owed[0], this.#movedMs) : undefined;
+  }
+
+  async #watch(): Promise<void> {
     this.#isWatched = true;
-    while (this.isOpen && this.#owed.length > 0) {
-      await sleep(SUSPECT_AFTER_MS, undefined, { ref: false });
-      if (!this.isOpen || this.waitedMs < SUSPECT_AFTER_MS) continue;
-      const answers = this.#answers;
-      const { kind } = await ping();
-      if ((kind === "not sent" || kind === "no answer") && this.#answers === answers) this.close();
+    for (let sinceMs = this.#silentSinceMs(); sinceMs !== undefined; sinceMs = this.#silentSinceMs()) {
+      const silentMs = performance.now() - sinceMs;
+      const leftMs = this.#timeoutMs + this.#blocksMs - silentMs;
+      if (leftMs <= 0) return this.close(new Error(`no reply within ${this.#timeoutMs} ms`));
+      if (silentMs >= SUSPECT_AFTER_MS) void this.#judge(sinceMs);
+      if (this.waitedMs >= SUSPECT_AFTER_MS) this.onLate?.();
+      await sleep(Math.min(leftMs, SUSPECT_AFTER_MS), undefined, { ref: false });
     }
     this.#isWatched = false;
   }
 
-  close(): void {
+  async #judge(sinceMs: number): Promise<void> {
+    const kind = (await this.ping?.())?.kind;
+    const isSilent = kind === "not sent" || kind === "no answer";
+    if (isSilent && this.#silentSinceMs() === sinceMs) this.close(new Error("the server is silent"));
+  }
+
+  close(failure?: Error): void {
     if (this.isOpen) this.#redis.disconnect();
-    this.#abort(new Error("the connection has closed"));
+    this.#failure ??= failure;
+    this.#abort(failure ?? new Error("the connection has closed"));
     this.isOpen = false;
   }
 }
 
 export class Server {
-  /** By whether their requests may wait, and whether those have a fallback. */
-  readonly #groups: Pipeline[][] = [[], [], [], []];
+  /** By whether their requests are for a shard that is down, may wait, and have a fallback. */
+  readonly #groups = Array.from({ length: 8 }, (): Pipeline[] => []);
+  /** When it last listed the shards that are down, and each one's first and last slot. */
+  #outlook = { seenMs: -Infinity, down: [] as number[] };
+  #isLooking = false;
   /** For blocking commands, which have one each. */
   #unshared: Pipeline[] = [];
   #aside?: Pipeline;
@@ -158,7 +203,7 @@ export class Server {
    */
   send(args: Argument[], mayWait: boolean, hasFallback: boolean): Promise<Result> {
     if (this.#isClosed) return Promise.resolve({ kind: "not sent", error: new Error("the client is closed") });
-    const kind = 2 * Number(mayWait) + Number(hasFallback);
+    const kind = 4 * Number(this.#isForDownShard(args)) + 2 * Number(mayWait) + Number(hasFallback);
     // Quick requests keep to one connection while it moves, so that many share each write.
     const first: Pipeline | undefined = this.#groups[kind][0];
     if (!mayWait && first?.isOpen && first.waitedMs <= STALLED_AFTER_MS) return first.send("SESSION", args);
@@ -167,9 +212,27 @@ export class Server {
     for (const pipeline of group) if (pipeline.waitedMs < best.waitedMs) best = pipeline;
     const maxConnections = this.isWorker ? MAX_WORKER_CONNECTIONS : MAX_CONNECTIONS;
     if (!best || (best.waitedMs > STALLED_AFTER_MS && group.length < maxConnections)) {
-      group.push((best = new Pipeline(this.options, this.isWorker, hasFallback ? () => this.ping() : undefined)));
+      const ping = hasFallback ? () => this.ping() : undefined;
+      group.push((best = new Pipeline(this.options, this.isWorker, ping, () => void this.#look())));
     }
     return best.send("SESSION", args);
+  }
+
+  /** Asks which shards are down, unless that has just been done. */
+  async #look(): Promise<void> {
+    if (this.#isLooking || performance.now() < this.#outlook.seenMs + SUSPECT_AFTER_MS) return;
+    this.#isLooking = true;
+    const result = await this.askAside("TIDEMARK", "DOWN");
+    const down = result.kind === "reply" && Array.isArray(result.reply) ? result.reply.map(Number) : [];
+    [this.#outlook, this.#isLooking] = [{ seenMs: performance.now(), down }, false];
+  }
+
+  /** Such a request waits out the cluster's timeout, and would hold up all behind it. */
+  #isForDownShard(args: Argument[]): boolean {
+    const { seenMs, down } = this.#outlook;
+    if (down.length === 0 || performance.now() > seenMs + OUTLOOK_LASTS_MS) return false;
+    const isDown = (slot: number) => down.some((first, at) => at % 2 === 0 && first <= slot && slot <= down[at + 1]);
+    return (args[0] === "DO" || args[0] === "RETRY") && keysOf(args.slice(2)).map(slotOf).some(isDown);
   }
 
   /** Asks a question of the client's own, on a connection that carries no session's. */
@@ -185,12 +248,9 @@ export class Server {
     const idle = this.#unshared.filter((it) => it.isIdle);
     for (const spare of idle.slice(MAX_CONNECTIONS)) spare.close();
     this.#unshared = this.#unshared.filter((it) => it.isOpen);
-    const { commandTimeout, ...untimed } = this.options;
-    const pipeline = idle[0] ?? new Pipeline(untimed, this.isWorker, () => this.ping());
+    const pipeline = idle[0] ?? new Pipeline(this.options, this.isWorker, () => this.ping());
     if (idle.length === 0) this.#unshared.push(pipeline);
-    const result = await within(blocksMs + (commandTimeout || Infinity), pipeline.send("SESSION", args));
-    if (result.kind === "no answer") pipeline.close();
-    return result;
+    return pipeline.send("SESSION", args, blocksMs);
   }
 
   /** One at a time. */
