@@ -180,7 +180,11 @@ impl<T> Reactor<T> {
             let left = give_up - self.now().time;
             if left.is_zero() {
                 let why = self.core.refusal().or(self.hub.last_failure());
-                let why = why.unwrap_or("the workers have not heard from a coordinator").into();
+                let why = why
+                    .unwrap_or(
+                        "the workers are too slow to reach, or have not heard from a coordinator",
+                    )
+                    .into();
                 return Err(ConnectError::NoView { waited: timeout, why });
             }
             self.turn_within(Some(left))?;

@@ -104,6 +104,11 @@ impl Connection {
         crate::os::retransmissions(stream.socket())
     }
 
+    pub fn round_trip(&mut self) -> Option<std::time::Duration> {
+        let Transport::Tcp(stream) = &mut self.stream else { return None };
+        crate::os::round_trip(stream.socket())
+    }
+
     /// Closing is not enough while a child process, not yet past its exec, shares the socket.
     pub fn deregister(&mut self, registry: &Registry) {
         match &mut self.stream {

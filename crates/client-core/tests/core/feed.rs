@@ -63,6 +63,22 @@ fn a_silent_feed_moves_to_another_machine_and_puts_no_request_in_doubt() {
     assert!(script.core.links().is_open(sent.link));
 }
 
+#[test]
+fn a_distant_client_soon_gives_a_new_feed_the_time_that_it_needs_and_remembers_that() {
+    let mut script = Script::unfed(&Vec::from_iter((0..30).map(worker)));
+    script.pass_silently(400);
+    let second = script.feed;
+    script.pass_silently(700);
+    assert_eq!(script.feed, second);
+    script.feed_whole();
+    script.pass(1000);
+
+    script.pass_silently(400);
+    let third = script.feed;
+    script.pass_silently(700);
+    assert!(third != second && script.feed == third);
+}
+
 /// Worker 0 feeds the core, and shares a zone with this one.
 fn in_zones(beside: u16, has_mirrors: bool) -> Script {
     let mut script = Script::unfed(&[worker(0)]);
