@@ -4,7 +4,7 @@
 
 - **How it showed:** from 140 ms away, connecting to 30 workers with TLS failed, and blamed the coordinator. With a longer timeout, a blip on the link later stalled a write for 12.7 s. From 360 ms it failed with any cluster.
 - **Cause:** a new feed had 400 ms for about five round trips. That grew only once every worker had been tried, and was forgotten at once. A link's handshake had one second at any distance.
-- **Fix:** until a view has come, each worker that is tried gets 400 ms more than the last. Afterwards a new feed gets twice the quickest start so far.
-  A handshake gets six of the round trips that the kernel has measured, if that is over a second. Both stop at 3 s. A client on a node, and one that is near, keep their times for a feed.
-- **Cost:** a first connection passes more slowly over several silent workers. A client whose first view had to wait for the cluster to start is slower to leave a silent new feed, until one has started quickly.
-- **Tests:** the case of D815, at 360 ms, and `a_distant_client_soon_gives_a_new_feed_the_time_that_it_needs_and_remembers_that`.
+- **Fix:** both follow the round trip that the kernel has measured. A new feed gets eight, and a handshake six, up to 3 s. Within 50 ms of the cluster nothing changes.
+- **What lost:** the first design lengthened the time with each worker tried, and remembered the quickest start. But a worker that has no view yet is slow too, so a near client that started with its cluster would have been slower to leave a silent feed.
+- **What is left:** the first two tries have 400 ms each, so a round trip of more than that is never measured.
+- **Tests:** the case of D815, at 360 ms, and `a_distant_client_gives_a_new_feed_eight_round_trips`.

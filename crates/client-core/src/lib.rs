@@ -199,6 +199,12 @@ impl<T> Core<T> {
         self.subscription.is_on_a_node = true;
     }
 
+    /// A distant client needs longer to set up a feed.
+    #[inline]
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.subscription.round_trip = round_trip;
+    }
+
     /// For one thread of each node's gateway. The cluster is healthy only while that reaches every owner.
     pub fn check_paths_from(&mut self, node: NodeId) {
         self.path_checks = Some(PathChecks::new(node));

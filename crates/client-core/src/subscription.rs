@@ -23,8 +23,8 @@ use super::peers::reconnect_delay;
 pub const MAX_SILENCE: Duration = Duration::from_millis(400);
 /// A new feed is given this many times as long at most, once every worker has been too slow.
 const MAX_TIMEOUT: u32 = 3;
-/// And this long at most for the client's distance.
-const MAX_DISTANT_START: Duration = Duration::from_secs(3);
+/// It is also given this many round trips. With TLS and a password it needs about five.
+const START_ROUND_TRIPS: u32 = 8;
 /// A standby is called after this long, or a quarter of a lease if that is longer. A worker confirms
 /// its feed six times in a lease.
 const MIN_STANDBY_DELAY: Duration = Duration::from_millis(150);
@@ -84,6 +84,8 @@ pub struct Subscription {
     pub seeds: Vec<SocketAddr>,
     /// Whether it runs on the node of its first seed, so that its broken links are that node's.
     pub is_on_a_node: bool,
+    /// To the workers, if its driver has measured that.
+    pub round_trip: Duration,
     /// When a worker of its cluster last spoke, or else when it first called one.
     pub heard_at: Option<Time>,
     source: Option<Source>,
@@ -96,10 +98,6 @@ pub struct Subscription {
     /// Workers tried in this round. A round begins when a feed is live, or all have been tried.
     tried: BTreeSet<SocketAddr>,
     failed_rounds: u32,
-    /// When the source was called, and the least time that any has taken to send its view. Setting up
-    /// a link takes several round trips, so from far away that is longer than a live feed's silences.
-    called_at: Time,
-    quickest_start: Option<Duration>,
     failures: u32,
     asked: u64,
     confirmed: u64,
@@ -183,18 +181,8 @@ impl Subscription {
         }
         self.tried.insert(address);
         self.latest = Some(address);
-        (self.called_at, self.due) = (now, now + self.start_timeout());
-    }
-
-    /// How long a new source is given to be confirmed.
-    fn start_timeout(&self) -> Duration {
-        let for_distance = match self.quickest_start {
-            _ if self.is_on_a_node => Duration::ZERO,
-            Some(quickest) => 2 * quickest,
-            None => MAX_SILENCE * self.tried.len() as u32,
-        };
-        let for_failures = MAX_SILENCE * (self.failed_rounds + 1).min(MAX_TIMEOUT);
-        for_failures.max(for_distance.min(MAX_DISTANT_START))
+        let timeout = MAX_SILENCE * (self.failed_rounds + 1).min(MAX_TIMEOUT);
+        self.due = now + timeout.max(self.round_trip * START_ROUND_TRIPS);
     }
 
     /// The source has shown that it hears from the coordinator.
@@ -378,11 +366,6 @@ impl Subscription {
             (Feed::Step(step), _) if source.has_whole => step.changes_layout(),
             (Feed::Step(_), _) => return Err("its feed did not begin with a whole view"),
         };
-        // A standby becomes the source only as it speaks, so its time is not known.
-        if !source.has_whole && now.time > self.called_at {
-            let taken = now.time - self.called_at;
-            self.quickest_start = Some(self.quickest_start.map_or(taken, |it| it.min(taken)));
-        }
         (source.has_whole, self.heard_at) = (true, Some(now.time));
         if let Feed::Step(_) = feed {
             self.postpone_standby(now.time, links);

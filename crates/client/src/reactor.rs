@@ -169,6 +169,7 @@ impl<T> Reactor<T> {
         if let Some(line) = &mut self.line {
             line.deliver(now, &mut self.core);
         }
+        self.core.set_round_trip(self.hub.round_trip());
         self.core.tick(now);
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Where the view comes from, and when it is believed.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tidemark_client_core::{Failure, Mode};
 use tidemark_dpr::{
@@ -64,19 +65,15 @@ fn a_silent_feed_moves_to_another_machine_and_puts_no_request_in_doubt() {
 }
 
 #[test]
-fn a_distant_client_soon_gives_a_new_feed_the_time_that_it_needs_and_remembers_that() {
+fn a_distant_client_gives_a_new_feed_eight_round_trips() {
     let mut script = Script::unfed(&Vec::from_iter((0..30).map(worker)));
+    script.core.set_round_trip(Duration::from_millis(140));
     script.pass_silently(400);
     let second = script.feed;
-    script.pass_silently(700);
+    script.pass_silently(1118);
     assert_eq!(script.feed, second);
-    script.feed_whole();
-    script.pass(1000);
-
-    script.pass_silently(400);
-    let third = script.feed;
-    script.pass_silently(700);
-    assert!(third != second && script.feed == third);
+    script.pass_silently(2);
+    assert_ne!(script.feed, second);
 }
 
 /// Worker 0 feeds the core, and shares a zone with this one.
