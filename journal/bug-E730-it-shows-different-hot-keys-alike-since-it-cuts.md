@@ -1,3 +1,9 @@
 # E730. It shows different hot keys alike, since it cuts long names with no mark and folds spaces. An idle cluster seems to have data at risk
 
-**Open.**
+**Open.** An independent tester of the page found it in 0.4.0. No fix has been tried yet.
+
+- **How it shows.** Different hot keys look alike, since long names are cut with no mark and spaces are folded. An idle cluster seems to have data at risk.
+- **Cause.** The names are shown as flowing text, and an open version is drawn whether or not it holds anything.
+- **Likely fix.** Mark a cut, keep spaces, and draw only used versions.
+- **Work-round.** Use `HOTKEYS`.
+- **Test.** `a_hot_key_is_shown_with_all_its_spaces`, which is expected to fail.
