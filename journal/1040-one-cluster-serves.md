@@ -24,9 +24,11 @@ The first draft made both wait for the operator. Then a slow failover during an 
 
 Reading must never depend on writing. The first draft tried the store's conditions while it opened the index, which would have kept a cluster with a full or read-only archive closed. That test now comes before the first append, and looking for the mark has a thread of its own.
 
+[`models/promotion.py`](../models/promotion.py) checks these rules with a switchover and its undo, and that each is needed. It found a hole in the first version: an undo that had read the index could reopen the cluster after a whole restart with a promotion in it. A start now gives such a closing another id.
+
 **What is left.**
 
 - A cluster that runs, and cannot read its archive, serves beside a promoted standby until it can. Only the lease would end that.
-- The record has a hash of each URL. So a cluster that starts on another URL cannot read the last one, and takes the change for the operator's word.
+- A cluster that starts on another URL, or none, looks at the last one, which its nodes remember. If that cannot be read, it takes the change for the operator's word, since that is the manual's cure for a deleted archive.
 
 **Cost.** A start reads the index first, and without it needs an operator. A promotion without `--yes` takes four seconds more.

@@ -223,6 +223,19 @@ fn a_restart_on_a_new_url_does_not_hide_the_mark_from_an_undo() {
 }
 
 #[test]
+fn a_cluster_that_was_down_at_the_promotion_is_not_opened_by_another_url_or_by_none() {
+    for has_url in [true, false] {
+        let mut pair = Pair::start("--workers 1");
+        pair.old.stop();
+        run(&pair.standby, "promote --yes").unwrap();
+        let flag =
+            if has_url { format!("--archive {}-new", pair.url) } else { "--no-archive".into() };
+        pair.old.start_unready(&flag);
+        pair.wait_until_old_says("closed to clients for good");
+    }
+}
+
+#[test]
 fn a_cluster_whose_archive_is_lost_in_a_switchover_is_reopened_on_the_operators_word() {
     let mut pair = Pair::start("--workers 1");
     pair.interrupt_a_switchover();

@@ -288,6 +288,7 @@ fn coordinate(cluster: &Cluster, node: NodeId) -> Result<(), Failure> {
             source_ip: machine.source_ip(),
             security,
             archive,
+            dir: machine.data_dir.clone(),
         },
         store,
         new_colleagues,

@@ -143,10 +143,16 @@ impl Claim {
         let Some(Draft { record: Record { view, marking, .. }, .. }) = &mut self.draft else {
             return;
         };
+        let has_started = !self.witnesses.is_any_sound(marking);
+        if let Some(id) = view.closed_by().filter(|it| has_started && it.is_of_switchover()) {
+            // An undo that read the index before the stop must not open the cluster now.
+            let id = RestoreId::of_switchover((id.0 as u32).wrapping_add(1));
+            view.restore = Some(Restore::closing(id));
+        }
         if view.archives.is_empty() || view.closed_by().is_some_and(|it| it != RestoreId::RESUMED) {
             return;
         }
-        if !self.witnesses.is_any_sound(marking) {
+        if has_started {
             view.restore = Some(Restore::closing(RestoreId::STARTED));
         } else if !follows_leader
             || self.lull.since(marking).is_some_and(|at| now - at >= STANDSTILL)

@@ -1,6 +1,7 @@
 //! The coordinator as a process: one thread for the event loop, and one that waits on the store.
 
 use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 use std::{io, thread};
@@ -10,6 +11,7 @@ use tidemark_proto::Trust;
 use tidemark_runtime::signals::StopSignal;
 use tidemark_runtime::{Clock, Hub, Security};
 
+use super::archive::former::FormerArchive;
 use super::archive::indexing::{Indexing, IndexingOptions};
 use crate::watchdog::{Condition, WatchdogFeeder};
 
@@ -25,6 +27,8 @@ pub struct CoordinatorOptions {
     pub source_ip: Option<IpAddr>,
     pub security: Security,
     pub archive: Option<IndexingOptions>,
+    /// Its node's data directory, which it only reads.
+    pub dir: PathBuf,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -43,12 +47,13 @@ pub fn run(
     mut store: Box<dyn CoordinatorStore>,
     new_colleagues: Receiver<SocketAddr>,
 ) -> Result<(), CoordinatorError> {
-    let CoordinatorOptions { config, listen, advertised_ip, source_ip, security, archive } =
+    let CoordinatorOptions { config, listen, advertised_ip, source_ip, security, archive, dir } =
         options;
     let mut hub = Hub::new(source_ip, &security, Trust::Peer)?;
     hub.listen(listen).map_err(|error| CoordinatorError::Listen(listen, error))?;
     hub.advertise(advertised_ip);
     let stop = StopSignal::watch(hub.waker())?;
+    let url = archive.as_ref().map(|it| it.url.clone());
     let mut archive = archive.map(|it| Indexing::start(it, hub.waker())).transpose()?;
     tidemark_runtime::cores::mark_as_brief();
     let ((ask, requests), (answer, replies), waker) = (channel(), channel(), hub.waker());
@@ -63,14 +68,12 @@ pub fn run(
     let clock = Clock::new();
     let mut coordinator = Coordinator::new(config, clock.now());
     let (mut events, mut shrink_at) = (Vec::new(), clock.now().time);
+    let mut former = Some(FormerArchive::start(dir, url, clock.now().time, hub.waker())?);
     let mut watchdog = WatchdogFeeder::default();
     while !coordinator.has_stopped(clock.now()) {
         let now = clock.now();
         watchdog.tick(now.time, || Condition::Ordinary);
-        match &mut archive {
-            Some(archive) => archive.begin_turn(now, &mut coordinator),
-            None => coordinator.stop_awaiting_archive(),
-        }
+        archive.iter_mut().for_each(|it| it.begin_turn(now, &mut coordinator));
         for event in events.drain(..) {
             if !archive.as_mut().is_some_and(|it| it.handle_event(now, &event, &mut coordinator)) {
                 coordinator.handle_event(now, event);
@@ -88,7 +91,11 @@ pub fn run(
         if let Some(request) = coordinator.poll_store() {
             ask.send(request).map_err(|_| io::Error::other("the store's thread has died"))?;
         }
-        archive.iter_mut().for_each(|it| it.tick(now, &mut coordinator));
+        former.take_if(|it| it.tick(now.time, &mut coordinator));
+        let may_open = archive.as_mut().is_none_or(|it| it.tick(now, &mut coordinator));
+        if may_open && former.is_none() {
+            coordinator.stop_awaiting_archive();
+        }
         hub.flush(coordinator.links());
         if now.time >= shrink_at {
             coordinator.links().shrink_to(KEPT_BYTES_PER_LINK);

@@ -1,9 +1,7 @@
 //! The archiver as a process: a thread that polls the coordinators and deletes the files that are
-//! released, and one for each kind of order. It listens on no port, and keeps only one number.
+//! released, and one for each kind of order. It listens on no port, and keeps only a [`Memo`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fs::OpenOptions;
-use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -17,18 +15,17 @@ use tidemark_archive::writer::{
 use tidemark_archive::{Bucket, Url};
 use tidemark_dpr::NodeId;
 use tidemark_log::{UNARCHIVED_DIR, Volume, unarchived_shard};
-use tidemark_proto::{ArchiveId, Event, Frames, Link, Links, NameDigest, Trust};
+use tidemark_proto::{Event, Frames, Link, Links, NameDigest, Trust};
 use tidemark_runtime::signals::StopSignal;
 use tidemark_runtime::{Hub, Security};
 
+use super::memo::Memo;
 use super::stopping::{Stopping, Verdict};
 use super::unarchived::holds_needed_room;
 use super::{POLL_EVERY, SILENCE};
 use crate::data_dir::DataDir;
 
 const STOPPING_POLL_EVERY: Duration = Duration::from_millis(50);
-/// In the node's directory: an archive's id, and the highest number that its index has had.
-const USED_FILE: &str = "archived";
 
 pub struct ArchiverOptions {
     pub url: Url,
@@ -65,7 +62,11 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
     let mut peers = BTreeMap::<SocketAddr, (Link, Instant)>::new();
     let (mut colleagues, mut poll_at) = (BTreeSet::new(), Instant::now());
     let (stop, mut stopping) = (StopSignal::watch(hub.waker())?, Stopping::default());
-    let (mut used, mut last_poll, mut backlog) = (read_used(&options.dir), 0, Backlog::default());
+    let (mut used, mut last_poll, mut backlog) = (
+        options.dir.root().ok().flatten().and_then(|it| Memo::read(&it.path())).map(|it| it.used),
+        0,
+        Backlog::default(),
+    );
     loop {
         let now = Instant::now();
         if stop.take() {
@@ -126,7 +127,8 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
                             id != progress.used.0 || number < progress.used.1
                         }) {
                             used = Some(progress.used);
-                            write_used(&options.dir, progress.used);
+                            Memo { used: progress.used, url: options.url.clone() }
+                                .write(&options.dir);
                         }
                         // Those that are left are released again by the next answer.
                         let released = releases.handle_progress(poll, progress).into_iter();
@@ -156,23 +158,6 @@ pub fn run(options: ArchiverOptions, coordinators: impl Fn() -> Vec<SocketAddr>)
             }
         }
     }
-}
-
-fn read_used(dir: &DataDir) -> Option<(ArchiveId, u64)> {
-    let text = std::fs::read_to_string(dir.root().ok()??.path().join(USED_FILE)).ok()?;
-    let (id, number) = text.trim().split_once(' ')?;
-    Some((ArchiveId(id.parse().ok()?), number.parse().ok()?))
-}
-
-/// Every node has it, so one disk that fails to take it does no harm.
-fn write_used(dir: &DataDir, (id, number): (ArchiveId, u64)) {
-    let Ok(Some(root)) = dir.root() else { return };
-    let file = OpenOptions::new()
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .open(root.path().join(USED_FILE));
-    let _ = file.and_then(|mut it| it.write_all(format!("{:020} {number:020}\n", id.0).as_bytes()));
 }
 
 impl Lane {

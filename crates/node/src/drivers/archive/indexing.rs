@@ -146,9 +146,13 @@ impl Indexing {
         }
     }
 
-    /// Call it before anything that the coordinator has announced is sent.
-    pub fn tick(&mut self, now: Now, coordinator: &mut Coordinator) {
-        let Some(leadership) = coordinator.leadership(now.time) else { return self.leading = None };
+    /// Call it before anything that the coordinator has announced is sent. Says whether a cluster that
+    /// waits for its archive may open.
+    pub fn tick(&mut self, now: Now, coordinator: &mut Coordinator) -> bool {
+        let Some(leadership) = coordinator.leadership(now.time) else {
+            self.leading = None;
+            return false;
+        };
         let (term, cluster) = (leadership.term, leadership.announced);
         self.leading.take_if(|it| it.term != term);
         let leading = self.leading.get_or_insert_with(|| Leading {
@@ -194,7 +198,7 @@ impl Indexing {
             self.turn_at = now.time;
         }
         if now.time < self.turn_at {
-            return;
+            return false;
         }
         self.turn_at = now.time + TURN_EVERY;
         while let Some(request) = indexer.poll_request(now.time, cluster) {
@@ -208,7 +212,7 @@ impl Indexing {
         let orders = indexer.poll_orders(now.time, cluster);
         let (status, unrecorded) = (indexer.status(now.wall, cluster), indexer.unrecorded(cluster));
         let has_waited = indexer.is_stuck() || now.time - leading.resumed_at >= RESUME_WITHIN;
-        // An operator who gives another URL has done with the last.
+        // No standby can have followed a URL that is not on record.
         let may_open = indexer.has_read_the_end()
             || !cluster.archives.contains(&self.options.url.id())
             || (decided.closed_by() == Some(RestoreId::RESUMED) && has_waited);
@@ -237,9 +241,8 @@ impl Indexing {
         unrecorded.into_iter().for_each(|it| coordinator.record_archive(it));
         if indexer.is_promoted() {
             coordinator.close_as_replaced();
-        } else if may_open {
-            coordinator.stop_awaiting_archive();
         }
+        may_open
     }
 
     /// For a leader that has stopped with no successor: archives its last commit, and tells the archivers

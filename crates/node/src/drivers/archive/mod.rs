@@ -4,7 +4,9 @@
 //! [`archiver`], which uploads. Its first worker sees to it that [`unarchived`] files fill no disk.
 
 pub mod archiver;
+pub mod former;
 pub mod indexing;
+mod memo;
 mod stopping;
 pub mod unarchived;
 
