@@ -590,7 +590,7 @@ fn every_chain_in_a_backup_is_whole_or_paid_back_on_any_number_of_shards() {
         assert_eq!([total("gold"), total("items")], [20, 5].map(|each| each * ACCOUNTS as u64));
         assert_eq!(total("bought"), total("sold"));
         let mut names: BTreeSet<String> = client.call("KEYS order:*").unwrap();
-        names.retain(|name| client.call::<String>(&format!("GET {name}")).unwrap().contains("\n*"));
+        names.retain(|name| client.call::<String>(&format!("GET {name}")).unwrap().contains("\n="));
         assert_eq!(names, client.call("SMEMBERS orders").unwrap());
         client.call::<()>("FLUSHALL").unwrap();
         unfinished += u32::from(restore.output().contains("unfinished chains"));
