@@ -8,4 +8,4 @@
 
 **Fix.** Input is dated by when its socket was last empty, and no attempt at an order begins after half its seconds from then. `seconds` under 8 are refused, so that an ordinary wait refuses none. That is part of [the rule that each attempt carries its last moment](1020-every-attempt-has-a-last-moment.md), whose entry has the costs.
 
-**Test.** [Its case](../tests/bugs/cases/B626_an_order_that_waits_inside_a_gateway_runs_twice.py), and the simulator's [check of late starts](../crates/verify/src/sim/late_starts.rs).
+**Test.** [`an_order_is_as_old_as_its_bytes_whatever_it_has_waited_for`](../crates/gateway/tests/gateway/late.rs), and the simulator's [check of late starts](../crates/verify/src/sim/late_starts.rs).

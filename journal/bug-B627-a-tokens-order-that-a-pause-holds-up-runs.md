@@ -8,4 +8,4 @@
 
 **Fix.** The home checks the last moment of every attempt, after the receipt and the name. The stamps' ages are deleted. That is part of [the rule that each attempt carries its last moment](1020-every-attempt-has-a-last-moment.md), whose entry has the costs.
 
-**Test.** [Its case](../tests/bugs/cases/B627_a_tokens_order_that_a_pause_holds_up_runs_twice.py), and the simulator's [check of late starts](../crates/verify/src/sim/late_starts.rs).
+**Test.** [`a_late_write_is_refused_by_either_clock_unless_it_has_run`](../crates/worker/src/tests/late.rs), the tokens' orders in B520's case, and the simulator's [check of late starts](../crates/verify/src/sim/late_starts.rs).

@@ -8,4 +8,4 @@
 
 **Fix.** The client's core reads the limit from the order itself, so no caller can leave it out. Past it, an order in doubt is cancelled, which its home records. A dropped session's command of any kind starts within a lease or never. That is part of [the rule that each attempt carries its last moment](1020-every-attempt-has-a-last-moment.md), whose entry has the costs.
 
-**Test.** [Its case](../tests/bugs/cases/B628_a_native_library_sends_an_order_after_its_key_has_expired.py), and the simulator's [check of late starts](../crates/verify/src/sim/late_starts.rs).
+**Test.** [The core's tests](../crates/client-core/tests/core/late.rs), a scenario that every library takes, and the simulator's [check of late starts](../crates/verify/src/sim/late_starts.rs).

@@ -94,11 +94,11 @@ class Proxy:
                     if rule.answer is not None:
                         server.sendall(_with_echo(data, rule.marker, rule.answer))
                         continue
+                    if rule.hold_request:
+                        rule.is_over.wait()
                     if rule.cut_request is not None:
                         _cut(rule, server, data, rule.cut_request)
                         break
-                    if rule.hold_request:
-                        rule.is_over.wait()
                     armed.append(rule)
                 server.sendall(data)
         _close(client, server)

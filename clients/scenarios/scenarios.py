@@ -675,6 +675,18 @@ class Scenarios(unittest.TestCase):
         with self.fails("ended"):
             ann.resolve()
 
+    def test_a_named_trade_that_is_held_up_for_half_of_its_seconds_never_begins(self):
+        ann = self.start_trading(*QUICK_COMMITS, patience_ms=60_000)
+        with self.proxy.rule("order:late", hold_request=True, cut_request=0) as rule:
+            self.driver.start("once", ann.name, "order:late", 8, "gold:{b}", "gold:{a}", 30)
+            until(lambda: rule.matches)
+            time.sleep(4.1)
+        with self.assertRaises(Failed):
+            self.driver.finish()
+        if "gateways" not in self.traits:
+            self.assertEqual(ann.execute("INCR", "n"), 1)
+        self.assert_purses(100, 0)
+
     def test_another_process_gets_the_outcome_of_a_named_trade_whose_client_and_worker_died(self):
         ann, order = self.start_trading(*PATIENT, nodes=3), ("order:{a}", 600, "gold:{b}", "gold:{a}", 30)
         worker = self.cluster.pid("worker", 0)

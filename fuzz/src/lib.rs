@@ -149,7 +149,14 @@ impl Cluster {
     pub fn connect_to(&mut self, port: Port) -> ConnectionId {
         let id = ConnectionId(self.connections);
         self.connections += 1;
-        self.gateway.handle_accept(self.now, &mut self.core, id, address(Process::Client), port, std::time::Duration::ZERO);
+        self.gateway.handle_accept(
+            self.now,
+            &mut self.core,
+            id,
+            address(Process::Client),
+            port,
+            std::time::Duration::ZERO,
+        );
         id
     }
 

@@ -18,7 +18,19 @@ from typing import Any, Generic, TypeVar
 import redis
 
 from . import _forks
-from ._gateways import ASIDE_TIMEOUT_S, NEEDS_CLUSTER, SUSPECT_AFTER_S, Gateways, NoAnswer, NotSent, Request, Server, aside, failure
+from ._gateways import (
+    ASIDE_TIMEOUT_S,
+    NEEDS_CLUSTER,
+    SUSPECT_AFTER_S,
+    Gateways,
+    NoAnswer,
+    NotSent,
+    Request,
+    Server,
+    aside,
+    failure,
+    refuse_if_late,
+)
 from ._refusals import is_out_of_touch
 from ._replies import Replies
 
@@ -156,6 +168,7 @@ class Exchange:
 
     def __init__(self, connections: Connections, requests: list[Request]):
         first, gateways = requests[0], connections.gateways
+        self._requests = requests
         self._connections, self.first, self._count = connections, first, len(requests)
         timeout_s = max(it.timeout_s for it in requests)
         self._silence_limit_s = (gateways.timeout_s(first.server) or math.inf) + first.blocks_s
@@ -194,6 +207,7 @@ class Exchange:
         outcome = self._connecting.outcome
         if isinstance(outcome, Exception):
             raise outcome
+        refuse_if_late(self._requests)
         self.connection = outcome
         return outcome is not None
 

@@ -13,6 +13,7 @@ from redis import ConnectionPool, Redis, exceptions
 
 from ._commands import Conversion
 from ._errors import Command
+from ._orders import LastMoment
 from ._routes import Routes, Worker
 from ._tls import SharedTls
 
@@ -58,6 +59,13 @@ class Request(NamedTuple):
     blocks_s: float = 0.0
     # The session's command that it carries, if any.
     command: Command = ()
+    # For an order. Ask just before the write, since a connection may have taken long.
+    send_by: LastMoment | None = None
+
+
+def refuse_if_late(requests: list[Request]) -> None:
+    if any(it.send_by and it.send_by.has_passed() for it in requests):
+        raise exceptions.TimeoutError("an order was not sent within half of its seconds")
 
 
 def aside(server: Server, packed: bytes = PING) -> Request:

@@ -18,7 +18,7 @@ from typing import Any
 import redis
 
 from . import _forks
-from ._gateways import NEEDS_CLUSTER, PING, SUSPECT_AFTER_S, Gateways, NoAnswer, NotSent, Request, Server, aside, failure
+from ._gateways import NEEDS_CLUSTER, PING, SUSPECT_AFTER_S, Gateways, NoAnswer, NotSent, Request, Server, aside, failure, refuse_if_late
 from ._refusals import is_out_of_touch
 from ._replies import Replies
 from ._routes import keys_of, slot_of
@@ -61,7 +61,7 @@ class Pipeline:
         self._queued_bytes = 0
         # When bytes last came, or some of the oldest request's left. A dead server's socket takes later ones too.
         self._moved_s = -math.inf
-        self._unsent: list[bytes] = []
+        self._unsent: list[Request] = []
         self._has_unsent = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self.is_open = True
@@ -73,14 +73,15 @@ class Pipeline:
     def is_idle(self) -> bool:
         return self.is_open and not self._owed
 
-    def send(self, packed: bytes, blocks_s: float) -> asyncio.Future[Any]:
+    def send(self, request: Request) -> asyncio.Future[Any]:
+        packed, blocks_s = request.packed, request.blocks_s
         result = self._loop.create_future()
         self._blocks_s = blocks_s
         if blocks_s:
             result.add_done_callback(self._end_if_cancelled)
         self._queued_bytes += len(packed)
         self._owed.append((self._loop.time(), self._queued_bytes, result))
-        self._unsent.append(packed)
+        self._unsent.append(request)
         self._has_unsent.set()
         if self._timer is None:
             self._watch()
@@ -180,7 +181,8 @@ class Pipeline:
         try:
             while await self._has_unsent.wait():
                 self._has_unsent.clear()
-                batch, self._unsent = b"".join(self._unsent), []
+                refuse_if_late(self._unsent)
+                batch, self._unsent = b"".join([it.packed for it in self._unsent]), []
                 for start in range(0, len(batch), CHUNK_BYTES):
                     # redis-py would connect again by itself, and replies would go to the wrong callers.
                     if not (self.is_open and self._connection.is_connected):
@@ -250,7 +252,7 @@ class Pipelines:
         return any(bisect_right(bounds, slot_of(bytes(self._gateways.encode(key)))) % 2 for key in keys_of(request.command))
 
     def send(self, request: Request) -> asyncio.Future[Any]:
-        server, _, may_wait, _, has_fallback, is_aside, blocks_s, _ = request
+        server, _, may_wait, _, has_fallback, is_aside, blocks_s, _, _ = request
         is_down = not blocks_s and self._is_for_down_shard(request)
         group = self._groups.setdefault((server, may_wait, has_fallback, is_aside, blocks_s > 0, is_down), [])
         # Quick requests keep to one connection while it moves, so that many share each write.
@@ -259,7 +261,7 @@ class Pipelines:
             best = self._unshared(group, request)
         else:
             best = group[0] if is_moving else self._least_held_up(group, request)
-        result = best.send(request.packed, blocks_s)
+        result = best.send(request)
         if request.timeout_s < math.inf:
             timer = result.get_loop().call_later(request.timeout_s, _give_up, result)
             result.add_done_callback(lambda _: timer.cancel())

@@ -187,7 +187,7 @@ class SessionState:
         self._command_bytes += len(packed)
         if self._worker:
             self.progress = before.doubting(command)
-            result = yield Request(self._worker, packed, False, math.inf, True, False, 0.0, command)
+            result = yield Request(self._worker, packed, False, math.inf, True, False, 0.0, command, self._send_by)
             if self._is_workers_answer(result):
                 return self._answered(command, result, is_committed=False)
             if isinstance(result, NoAnswer) or code_of(result) == "INDOUBT":
@@ -202,7 +202,7 @@ class SessionState:
                 break
             self.progress = before.doubting(command)
             may_wait = pause_s > 0 or _is_chain(command)
-            result = yield Request(gateway, packed, may_wait, has_fallback=has_fallback or blocks_s > 0, blocks_s=blocks_s, command=command)
+            result = yield Request(gateway, packed, may_wait, has_fallback=has_fallback or blocks_s > 0, blocks_s=blocks_s, command=command, send_by=self._send_by)
             refusals.note_silence(gateway, result)
             if not isinstance(result, Exception):
                 return self._answered(command, result, is_committed=False)
@@ -232,7 +232,7 @@ class SessionState:
             yield pause_s
             if self.is_too_late:  # A retry would begin an order that has not run.
                 break
-            result = yield Request(gateway, packed, may_wait=True, has_fallback=has_fallback or blocks_s > 0, blocks_s=blocks_s, command=command)
+            result = yield Request(gateway, packed, may_wait=True, has_fallback=has_fallback or blocks_s > 0, blocks_s=blocks_s, command=command, send_by=self._send_by)
             refusals.note_silence(gateway, result)
             if not isinstance(result, Exception):
                 return self._answered(command, result, is_committed=True)

@@ -24,6 +24,9 @@ const OUTLOOK_LASTS_MS = 2000;
 /** A timer that is set for longer fires at once. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
 
+/** Those of a `SESSION` command. An order is judged as it is written, since a connection may have taken long. */
+export type Arguments = Argument[] & { isTooLate?: () => boolean };
+
 /** What came of sending a request once. */
 export type Result =
   | { kind: "reply"; reply: unknown }
@@ -104,7 +107,8 @@ class Pipeline {
     return this.#isSetUp ? this.#write(name, args) : this.#setUp.then((error) => this.#write(name, args, error));
   }
 
-  #write(name: string, args: Argument[], error?: Error): Promise<Result> {
+  #write(name: string, args: Arguments, error?: Error): Promise<Result> {
+    if (args.isTooLate?.()) this.close();
     if (!this.isOpen) {
       return Promise.resolve({ kind: "not sent", error: error ?? new Error("the connection has closed") });
     }

@@ -25,7 +25,7 @@ import type { Gateways } from "./gateways.js";
 import { lateness } from "./orders.js";
 import { type Failure, NEVER_RUNS, NEVER_RUNS_THERE, Refusals } from "./refusals.js";
 import { type Worker, blockingTimeMs } from "./routes.js";
-import { type Result, within } from "./server.js";
+import { type Arguments, type Result, within } from "./server.js";
 import { copyOf, decode, packedBytes } from "./values.js";
 
 /** How many more commands are remembered before a gateway is asked which can be forgotten. */
@@ -304,7 +304,7 @@ export class Session {
 
   /** Sends a command until it is answered or may have run. It throws only if it has no effect. */
   async #sendFirst(command: Command): Promise<Result> {
-    const [worker, args] = [this.#worker, ["DO", this.#token, ...command]];
+    const [worker, args] = [this.#worker, this.#attempt("DO", command)];
     if (worker) {
       const result = await worker.send(args, false);
       if (result.kind === "reply") return result;
@@ -333,13 +333,19 @@ export class Session {
     throw new UnavailableError(`no shard would run ${command[0]}: ${cause?.message}`, { cause });
   }
 
+  #attempt(verb: "DO" | "RETRY", command: Command): Arguments {
+    const args: Arguments = [verb, this.#token, ...command];
+    if (this.#isTooLate) args.isTooLate = this.#isTooLate;
+    return args;
+  }
+
   async #resolve(call: Call): Promise<unknown> {
     let cause;
     const refusals = new Refusals(this.gateways.count);
     for await (const [gateway, hasFallback] of this.#attempts(this.patienceMs, refusals, blockingTimeMs(call.command))) {
       // A retry would begin an order that has not run.
       if (this.#isTooLate?.()) break;
-      const args = ["RETRY", this.#token, ...call.command];
+      const args = this.#attempt("RETRY", call.command);
       const result = await this.gateways.send(gateway, args, true, hasFallback, blockingTimeMs(call.command));
       refusals.noteSilence(gateway, result);
       if (result.kind === "reply") {
