@@ -120,6 +120,40 @@ fn one_sync_saves_a_small_block_of_every_shard_through_a_power_cut() {
 }
 
 #[test]
+fn blocks_that_a_snapshot_has_replaced_are_not_filed_again_after_a_crash() {
+    for is_owner in [true, false] {
+        let disk = MemDisk::new();
+        let mut process = Process::founding(&disk);
+        let file_bytes = || -> u64 {
+            disk.shard(ShardId(0)).list().unwrap().iter().map(|(_, stat)| stat.size).sum()
+        };
+        let replaced = (0..10).map(|_| process.checkpoint(&"a".repeat(20_000))[0]).last().unwrap();
+        process.shards[0].0.commit(replaced);
+        process.shards[0].0.begin_snapshot(All, process.now);
+        process.pump();
+        process.shards[0].0.snapshot_chunk(All, "all".into(), process.now);
+        process.shards[0].0.end_snapshot(All, process.now);
+        (0..3).for_each(|_| process.pump());
+        let tip = process.checkpoint("b")[0];
+        assert!(file_bytes() < 50_000, "the log was cut");
+
+        let mut successor = Process::idle(&disk, 0, 2);
+        let mut replica = successor.replica(0);
+        if is_owner {
+            load(&mut replica, tip).unwrap();
+        } else {
+            let mut writer = Writer::new(Epoch(2), tip, Footprint::default(), 1);
+            writer.set_copies(&[NODE], Time(0));
+            successor.shards.push((writer, replica));
+            successor.pump();
+        }
+        assert!(file_bytes() < 50_000, "{} bytes, as owner: {is_owner}", file_bytes());
+        let mut alone = Replica::new(disk.shard(ShardId(0)), CLUSTER, ShardId(0));
+        assert_eq!(load(&mut alone, tip).unwrap(), ["all", "b0"]);
+    }
+}
+
+#[test]
 fn a_large_block_is_written_once_and_after_those_that_were_staged() {
     let disk = MemDisk::new();
     let mut process = Process::founding(&disk);

@@ -100,6 +100,16 @@ impl Index {
             .collect()
     }
 
+    /// Drops the staged blocks that the snapshot of `plan`, which is for a committed position, has replaced.
+    ///
+    /// A shared log keeps a block long after it has been filed and its segment pruned. No disk keeps
+    /// room to file those again. Only a plan can tell them: another snapshot may have been rolled back.
+    pub fn drop_replaced(&mut self, plan: &RecoveryPlan) {
+        if let Some((_, span)) = plan.snapshot {
+            self.staged.retain(|(block, _)| block.end().offset > span.begin.offset);
+        }
+    }
+
     /// Empty segments and snapshots that are not whole.
     pub fn useless(&self) -> Vec<FileName> {
         let useless = self.usable(Using::Intact).filter(|(_, file)| file.extent().is_none());

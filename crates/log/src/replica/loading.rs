@@ -73,6 +73,7 @@ impl Directory {
         self.end_segment();
         self.release_shared_logs();
         self.sweep();
+        self.index.drop_replaced(plan);
         let _ = self.append_blocks(&[]);
         self.index.footprint(plan)
     }

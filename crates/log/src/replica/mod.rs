@@ -222,6 +222,11 @@ impl Replica {
         if found.is_some_and(|reach| reach.tip.offset == owners_tip) {
             self.directory.room.forget_failed_blocks();
         }
+        if let Some(reach) = found.filter(|_| self.directory.has_inherited())
+            && let Ok(plan) = self.directory.index.plan(reach.tip.min(committed))
+        {
+            self.directory.index.drop_replaced(&plan);
+        }
         let has_committed = found.is_some_and(|reach| reach.floor <= committed);
         let stream = self.stream.insert(Stream {
             id,

@@ -47,7 +47,7 @@ pub(super) const COPIED_BYTES_PER_S: u64 = 2 << 20;
 const HEADWAY: f64 = 1.5;
 /// While a disk is short of space, a shard is due once a snapshot would free this share of its size.
 const SHORT_GAIN: f64 = 0.25;
-/// However short it is, no snapshot is taken to free less than this.
+/// One that would free less than this is not due. It is taken only [near the reserve](small_gain).
 const MIN_GAIN_BYTES: f64 = 64e3;
 /// Unless removals are throttled. Many small shards could not all log that much, so this share will do.
 const THROTTLED_GAIN: f64 = 1.0 / 64.0;
@@ -220,7 +220,7 @@ fn shards_with_data(cx: &Context) -> impl Iterator<Item = &Shard> + Clone {
 
 /// The shard whose log should be cut now, if any. They go in the order in which they fell due,
 /// so no shard is passed over for ever, however much more another has to gain. Only a disk that
-/// `is_free` could take part.
+/// `is_free` could take part. If none is due, it is the shard with the most [`small_gain`].
 fn longest_due(
     cx: &mut Context,
     now: Time,
@@ -231,7 +231,7 @@ fn longest_due(
     let (files, live) = total_files_and_live_bytes(cx);
     let trigger = trigger(cx.config.worker.index, cx.config.node_workers);
     let (is_triggered, shards) = (files > live * trigger, cx.shards.iter().count());
-    let mut first = None;
+    let (mut first, mut most) = (None, None);
     for shard in cx.shards.iter_mut() {
         let committed = shard.writer.committed();
         shard.files.stopped_at.take_if(|at| *at != committed || committed == shard.writer.tip());
@@ -251,6 +251,9 @@ fn longest_due(
         let takers = || nodes_of(shard).filter(|&it| is_free(it) && space.has_room_for(bytes, it));
         let is_in_the_way = takers().any(|node| is_in_the_way(shard, node, space, shards));
         let has_taker = takers().next().is_some();
+        if takers().any(|node| space.is_near_reserve(node)) {
+            most = most.max(small_gain(shard, space, shards).map(|gain| (gain, shard.id)));
+        }
         let is_due = is_long || is_slow || is_in_the_way;
         shard.files.due_since = is_due.then(|| shard.files.due_since.unwrap_or(now));
         if ((is_long && is_triggered) || is_slow || is_in_the_way) && has_taker {
@@ -259,7 +262,7 @@ fn longest_due(
             first = Some(first.map_or(place, |first| place.min(first)));
         }
     }
-    let (_, id, is_for_effects) = first?;
+    let Some((_, id, is_for_effects)) = first else { return most.map(|(_, id)| id) };
     if is_for_effects {
         reached("worker: cuts a log only for its effects");
     }
@@ -285,8 +288,7 @@ fn is_in_the_way(shard: &Shard, node: NodeId, space: &Space, shards: usize) -> b
     if space.is_pressed {
         least_gain = 0.0;
     } else if space.is_at_reserve(node) {
-        // What deletions log in all the shards must not use the reserve up.
-        least_gain = least_gain.min(space.largest_bytes as f64 / (8 * shards) as f64);
+        least_gain = least_gain.min(share_of_reserve(space, shards));
     }
     least_gain = least_gain.max(MIN_GAIN_BYTES);
     if space.is_throttling {
@@ -296,6 +298,20 @@ fn is_in_the_way(shard: &Shard, node: NodeId, space: &Space, shards: usize) -> b
     // Padding counts as the log that it stands for.
     let gain = files - live + shard.files.padded_bytes as f64;
     (has_changed && gain > least_gain) || shard.writer.uncompacted_bytes(node).is_some()
+}
+
+/// The log that each of `shards` may keep at the reserve. Together they must not use it up.
+fn share_of_reserve(space: &Space, shards: usize) -> f64 {
+    space.largest_bytes as f64 / (8 * shards) as f64
+}
+
+/// What a snapshot would free, however little, if that is more than the shard's share of the reserve.
+/// Thousands of short logs can hold a disk at its reserve, where none of them would ever grow.
+fn small_gain(shard: &Shard, space: &Space, shards: usize) -> Option<u64> {
+    let (files, live) = files_and_measured_bytes(shard);
+    let has_changed = shard.writer.footprint().log_bytes > 0;
+    (shard.is_writable && has_changed && files - live > share_of_reserve(space, shards))
+        .then_some((files - live) as u64)
 }
 
 /// The pace that a lack of space calls for. The fastest is not for a snapshot that frees next to nothing.

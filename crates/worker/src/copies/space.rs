@@ -397,6 +397,11 @@ impl Space {
         self.headroom_bytes(node) == 0
     }
 
+    /// Whether writes wait, or soon will, for room that is kept for the logs of small shards.
+    pub fn is_near_reserve(&self, node: NodeId) -> bool {
+        self.headroom_bytes(node) <= self.staged_bytes / 4
+    }
+
     pub fn is_any_short(&self) -> bool {
         self.free.keys().any(|&node| self.is_short(node))
     }

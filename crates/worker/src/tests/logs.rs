@@ -714,6 +714,17 @@ fn many_small_shards_leave_room_to_file_what_a_shared_log_may_hold() {
 }
 
 #[test]
+fn many_short_logs_are_cut_once_together_they_bring_a_disk_to_its_reserve() {
+    const SHARDS: usize = 128;
+    let mut bench = Bench::new(SHARDS, Tuning::default());
+    bench.disk.set_capacity(Some(10 * MIB));
+    for turn in 0..12 * SHARDS {
+        assert!(bench.set(turn % SHARDS, 0, 8 * KIB), "write {turn}");
+        bench.step();
+    }
+}
+
+#[test]
 fn a_copy_that_holds_nothing_lends_no_room_to_the_disk_that_takes_the_writes() {
     let mut bench = Bench::new(1, Tuning::default());
     bench.disk.set_capacity(Some(16 * MIB));
