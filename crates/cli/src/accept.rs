@@ -3,7 +3,9 @@
 use anyhow::{Context, ensure};
 use tidemark_dpr::NodeId;
 use tidemark_node::admin::{Admin, runs};
-use tidemark_node::backup::{lost_shards, share_code, start_empty};
+use tidemark_node::backup::{
+    abandon_restore, lost_shards, share_code, start_empty, unfinished_restore,
+};
 use tidemark_proto::{Risk, Stage};
 
 use crate::confirm::confirm;
@@ -24,7 +26,7 @@ pub enum What {
         #[command(flatten)]
         options: Options,
     },
-    /// Start the shards that no copy can load with no keys. `restore --shards` gives them a backup's
+    /// Start the shards that no copy can load, or whose restore is unfinished, with no keys. `restore --shards` gives them a backup's
     LostShards(Options),
     /// Keep the store's history, and give up the commits that only some nodes' disks have
     LostCommits(Options),
@@ -98,7 +100,11 @@ pub fn run(what: What) -> anyhow::Result<()> {
 
 fn accept_lost_shards(options: &Options) -> anyhow::Result<()> {
     let cluster = options.target.cluster()?;
-    let lost = lost_shards(&Admin::new(&cluster).status().context(NOT_OFFERED)?);
+    let mut lost = lost_shards(&Admin::new(&cluster).status().context(NOT_OFFERED)?);
+    let restore = unfinished_restore(&cluster);
+    lost.extend(restore.iter().flat_map(|it| &it.shards));
+    lost.sort_unstable();
+    lost.dedup();
     if lost.is_empty() && share_code(&cluster)? {
         println!("No shard is lost. Those that lacked scripts or functions now have them.");
         return Ok(());
@@ -106,10 +112,17 @@ fn accept_lost_shards(options: &Options) -> anyhow::Result<()> {
     ensure!(!lost.is_empty(), NOT_OFFERED);
     let names = runs(&lost);
     println!("Shards {names} will start again with no keys.\n\n{SHARDS_GO_BACK}");
+    if let Some(restore) = &restore {
+        let names = runs(&restore.shards);
+        println!("The restore of shards {names} will be given up, and the cluster opened.");
+    }
     println!("If the nodes are on a snapshot or old disks, put their newest disks back instead.");
     println!("If you have a backup, run `tidemark restore BACKUP --shards {names}` instead.\n");
     if !options.yes {
         confirm("accept")?;
+    }
+    if let Some(restore) = &restore {
+        abandon_restore(&cluster, restore)?;
     }
     start_empty(&cluster, &lost)?;
     println!("Accepted. Shards {names} serve, and are empty.");

@@ -126,6 +126,23 @@ fn a_restore_of_other_shards_does_not_open_the_cluster_on_an_unfinished_one() {
 }
 
 #[test]
+fn a_restore_that_cannot_finish_is_given_up_and_the_other_shards_serve_again() {
+    let cluster = without_shard_0("");
+    let old = cluster.scratch().join("old");
+    let (config, backup) = (up::open(&cluster.dir()).unwrap(), Source::backup(&old).unwrap());
+    let die = |_, _| resume_unwind(Box::new(()));
+    let attempt = || restore_shards(&config, &backup, &[ShardId(0)], die);
+    catch_unwind(AssertUnwindSafe(attempt)).unwrap_err();
+    fs::remove_dir_all(old).unwrap();
+
+    let unconfirmed = run(&cluster, "accept lost-shards").unwrap_err();
+    assert!(unconfirmed.contains("restore of shards 0 will be given up"), "{unconfirmed}");
+    run(&cluster, "accept lost-shards --yes").unwrap();
+    assert_eq!(counters(&cluster), [None, Some(2), Some(2), Some(2)]);
+    assert_goes_on(cluster, 0);
+}
+
+#[test]
 fn a_shard_that_has_lost_all_three_copies_is_restored_from_a_backup_and_the_others_are_not() {
     let cluster = without_shard_0("--copies 2");
     let old = cluster.scratch().join("old").display().to_string();

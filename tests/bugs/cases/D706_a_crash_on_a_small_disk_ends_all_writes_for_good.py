@@ -1,4 +1,3 @@
-# Expected to fail: open bug D706.
 """After a crash, the shards copy the old shared log into their own files and fill the disk. From then on not even FLUSHALL works.
 
 Promise: "Soon after faults end, with no operator, every shard serves" (P20), and a full disk "serves reads, and recovers" (P57). The

@@ -39,7 +39,9 @@ use tidemark_dpr::ShardId;
 pub use self::files::Manifest;
 pub use self::promote::{Standby, open_without_archive};
 pub use self::restore::restore;
-pub use self::shards::{lost_shards, restore_shards, share_code, start_empty};
+pub use self::shards::{
+    abandon_restore, lost_shards, restore_shards, share_code, start_empty, unfinished_restore,
+};
 pub use self::source::Source;
 pub use self::standby::{Progress, follow};
 pub use self::switchover::{switch_over, undo_switchover};
@@ -162,6 +164,17 @@ pub enum BackupError {
     ClusterInUse,
     #[error("the restore stopped part way: {0}. Run it again; no client sees part of a backup")]
     Partial(String),
+    #[error(
+        "the restore stopped part way: {0}. Run it again; no client sees part of a backup. If it cannot \
+         finish, `tidemark accept lost-shards` opens the cluster with those shards empty"
+    )]
+    PartialShards(String),
+    #[error("the cluster may still be closed: {0}; see `tidemark status`, and run this again")]
+    NotAbandoned(String),
+    #[error(
+        "nothing was emptied, since that restore has ended or another has begun; see `tidemark status`"
+    )]
+    RestoreMovedOn,
     #[error(
         "every key was restored and committed, but it is not known whether the cluster has opened: \
          {0}. Another restore would undo what clients have written since, so run one only if \

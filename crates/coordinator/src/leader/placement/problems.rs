@@ -17,6 +17,8 @@ pub const NOTABLE_STALL: Duration = Duration::from_secs(1);
 
 const UNFINISHED_RESTORE: &str =
     "closed to clients until a restore finishes; if none is running, run `tidemark restore` again";
+const SOME_SHARDS: &str =
+    ", with the same --shards, or `tidemark accept lost-shards` to leave those empty";
 const SWITCHING_OVER: &str = "closed to clients for a switchover; if none is running, run `tidemark switchover` again, or with --undo";
 const AWAITS_ARCHIVE: &str =
     "closed to clients until the archive shows that no standby has taken this cluster's place";
@@ -92,7 +94,7 @@ impl Problems<'_> {
                 id if id.is_of_standby() => (CLOSED_AS_STANDBY, ""),
                 RestoreId::REPLACED => (REPLACED, ""),
                 id if id.is_of_switchover() => (SWITCHING_OVER, ""),
-                id if id.is_of_some_shards() => (UNFINISHED_RESTORE, ", with the same --shards"),
+                id if id.is_of_some_shards() => (UNFINISHED_RESTORE, SOME_SHARDS),
                 _ => (UNFINISHED_RESTORE, ""),
             };
             // Such a problem may be what stopped the restore, and would stop the next.
