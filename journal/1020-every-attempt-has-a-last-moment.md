@@ -37,6 +37,7 @@ Three tests of the last two went with them. The worker's tests of late attempts 
 ## Cost
 
 - Six bytes in each request, whose head was 36, and none in a reply. No clock is read for a request. A client's poll that brings bytes reads the wall clock afresh.
+- The processor time that this adds to the main job has not been measured, since no quiet machine was at hand. It is a few sums at each end, and a question and its answer four times a second on each busy link.
 - One more round trip for a client's first write to each worker, and after it has been idle there for about ten minutes.
 - Each listener's thread wakes ten times a second. A worker may keep 64 MiB of late requests, which its memory limit does not count.
 - A client that has closed its sending side loses its remaining writes once it has had no reply for a lease.

@@ -579,6 +579,15 @@ impl Standby {
                     self.step = step;
                 }
             }
+            // Its promises have deposed whoever wrote first, so nobody leads while it waits.
+            (Step::Claim, StoreReply::Conflict)
+                if self.suspects(now)
+                    && claim
+                        .as_ref()
+                        .is_some_and(|it| !self.rivals.outrank(it.witnesses.term())) =>
+            {
+                self.ask_at = now;
+            }
             (_, StoreReply::Swapped | StoreReply::Conflict) => {}
         }
         Ok(())
