@@ -31,6 +31,8 @@ pub struct GatewayProcess {
     may_close: BTreeSet<Socket>,
     /// For the connections to the fast and durable ports, but for those that wait for data or messages.
     owed: BTreeMap<Socket, Owed>,
+    /// When its listeners were last empty.
+    accepted_at: Now,
 }
 
 /// A reply may take longer than the timeout, since the contract allows a silence of half as much again.
@@ -106,6 +108,7 @@ impl GatewayProcess {
             sockets: Vec::new(),
             may_close: BTreeSet::new(),
             owed: BTreeMap::new(),
+            accepted_at: env.clock(me),
         }
     }
 
@@ -162,6 +165,9 @@ impl GatewayProcess {
 
     pub fn receive(&mut self, env: &mut Env, me: Me, inbox: Inbox) {
         let (now, mut from_workers) = (env.clock(me), Vec::new());
+        let absence = now.since(std::mem::replace(&mut self.accepted_at, now));
+        // Other runs keep the stories that their seeds told before.
+        let waited = if env.late_starts.is_on { absence } else { Duration::ZERO };
         for (socket, arrival) in inbox {
             match (arrival, self.ids.get(&socket).copied()) {
                 (Arrival::Accepted(_), _) => {
@@ -173,7 +179,7 @@ impl GatewayProcess {
                         id,
                         address(0, 0),
                         port,
-                        Duration::ZERO,
+                        waited,
                     );
                     if is_cluster {
                         self.gateway.speak_cluster(id, env.network.local_address(socket));
