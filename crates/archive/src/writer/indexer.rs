@@ -345,7 +345,11 @@ impl Indexer {
 
     /// Whether every cut that it has been given is in the index, and the last has got as far as `progress`.
     pub fn has_archived(&self, progress: u64) -> bool {
-        self.queue.is_empty() && self.tip.is_cut() && self.tip.progress >= progress
+        self.is_idle() && self.tip.is_cut() && self.tip.progress >= progress
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty()
     }
 
     /// Whether one more cut would be appended without delay.

@@ -106,12 +106,13 @@ fn it_is_an_operation_only_of_a_token_or_a_session_that_has_begun() {
 }
 
 #[test]
-fn an_open_chain_keeps_its_name_through_a_deletion_and_holds_up_no_other_command() {
+fn an_open_chain_keeps_its_name_from_a_rival_and_holds_up_no_other_command() {
     let cluster = Cluster::up(&three_patient_nodes());
     let chain = once("{b}order 600", &format!("{TRADE}; INCR {{c}}n"));
     let mut first = stop_midway(&cluster, &chain, 1);
     let mut observer = Raw::on(&cluster, 0, Fast);
-    observer.call("DEL {b}order");
+    let mut rival = Raw::on(&cluster, 0, Fast);
+    rival.send("SET {b}order cancelled NX");
     let mut repeats = Port::ALL.map(|port| Raw::on(&cluster, 0, port));
     for (count, raw) in (1..).zip(&mut repeats) {
         raw.send(&format!("{chain}; {}; INCR {{b}}seen", once("{b}order 600", "INCR {b}other")));
@@ -120,6 +121,7 @@ fn an_open_chain_keeps_its_name_through_a_deletion_and_holds_up_no_other_command
     signal(pid(&cluster, "worker", 2), Signal::CONT);
     let reply = first.read();
     assert_starts(reply.clone(), "[:70 :0 :30 :1");
+    assert_eq!(rival.read(), observer.call("GET {b}absent"));
     for raw in &mut repeats {
         assert_eq!(raw.read(), reply);
         assert_starts(raw.read(), "-CONFLICT");

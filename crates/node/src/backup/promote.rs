@@ -172,13 +172,17 @@ fn not_serving(stop: Stop) -> BackupError {
 fn require_silent_source(index: &Index) -> Result<(), BackupError> {
     let mut end = index.end()?;
     let (first, mut grown_at) = (end.number, Instant::now());
-    while !matches!(end.body, Body::Promoted { .. }) && grown_at.elapsed() < SOURCE_SILENCE {
+    while !matches!(end.body, Body::Promoted { .. }) {
         if end.number > first + 1 {
             return Err(BackupError::SourceServes(end.label()));
         }
         sleep(4 * POLL);
-        if let Some(next) = index.get(end.number + 1)? {
-            (end, grown_at) = (next, Instant::now());
+        // A late reply shows only that there was no entry when it was asked for.
+        let silence = grown_at.elapsed();
+        match index.get(end.number + 1)? {
+            Some(next) => (end, grown_at) = (next, Instant::now()),
+            None if silence >= SOURCE_SILENCE => break,
+            None => {}
         }
     }
     Ok(())

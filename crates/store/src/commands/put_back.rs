@@ -11,11 +11,15 @@ use tidemark_dpr::WorldLine;
 
 use super::lists::{self, End};
 use super::{Fail, Out, Outcome, SYNTAX, zsets};
-use crate::data::{Collection, Deadline, Key, Kind};
+use crate::data::{Collection, Deadline, Key, Kind, MAX_STRING_BYTES};
 use crate::db::Db;
 use crate::effect::Effect;
 use crate::limits::{Refusal, cost};
 use crate::loan::{Lent, Loan, PopId, hash_of, to_bytes, to_words};
+
+/// Only its gateway can undo a pop with a longer reply. The push is kept as a string, and must fit in one even if
+/// its scores are written longer.
+const MAX_RETURNABLE_BYTES: usize = MAX_STRING_BYTES / 4;
 
 /// Says which fields of a ledger are a pop's.
 struct Note {
@@ -116,10 +120,10 @@ pub fn pop_with_note<'a>(
         let loans: Vec<_> = lent.into_iter().map(|lent| Loan { pop, lent }).collect();
         db.lend(key, deadline, &loans)?;
         out.bulk(&Note::encode(pop, &loans));
-        if let Some(worldline) = withheld_in
-            && let Some(popped) = Popped::decode(&out.bytes[start..])
-        {
-            db.withhold(pop, WorldLine(worldline), &popped.push(db.database(), origin))?;
+        if let Some(worldline) = withheld_in {
+            let reply = Some(&out.bytes[start..]).filter(|it| it.len() <= MAX_RETURNABLE_BYTES);
+            let push = reply.and_then(Popped::decode).map(|it| it.push(db.database(), origin));
+            db.withhold(pop, WorldLine(worldline), &push.unwrap_or_default());
         }
         return Ok(done);
     }
@@ -132,7 +136,7 @@ pub fn claim(db: &mut Db, out: &mut Out) -> Outcome {
     let Note { pop, .. } = Note::decode(db.annex.claimed_note().ok_or(SYNTAX)?)?;
     let is_withheld = db.is_withheld(pop);
     if is_withheld {
-        db.withhold(pop, WorldLine::default(), &[])?;
+        db.withhold(pop, WorldLine::default(), &[]);
     }
     Ok(out.int(is_withheld))
 }

@@ -35,19 +35,15 @@ impl Db<'_> {
         })
     }
 
-    /// Records a pop whose reply waits for its commit, with the `push` that undoes it.
-    pub fn withhold(
-        &mut self,
-        pop: PopId,
-        worldline: WorldLine,
-        push: &[u8],
-    ) -> Result<(), Refusal> {
+    /// Records a pop whose reply waits for its commit, with the `push` that undoes it. It is not charged, since
+    /// that could refuse a pop whose reply has been paid for.
+    pub fn withhold(&mut self, pop: PopId, worldline: WorldLine, push: &[u8]) {
         let uptime = self.keyspace.observers.uptime.unwrap_or_default();
         let (name, value) = (pop.withheld_name(), Withheld { worldline, uptime, push }.encode());
-        self.charge(cost::reading(4 * value.len()))?;
         self.in_database(Database::LOANS, |db| {
-            db.write(db.hash(&name), Effect::Put(Scalar::Bytes(&value), None))
-        })
+            let at = db.keyspace.locate(db.hash(&name));
+            db.changes.make(db.keyspace, at, Effect::Put(Scalar::Bytes(&value), None));
+        });
     }
 
     pub fn is_withheld(&self, pop: PopId) -> bool {

@@ -239,3 +239,18 @@ fn a_withheld_pop_can_be_claimed_after_a_flush_or_by_any_clock_until_a_day_has_b
     return_loans(shard, 1);
     assert_eq!(loans(shard), 0);
 }
+
+#[test]
+fn a_pop_of_the_longest_element_can_be_withheld_and_claimed() {
+    let (shard, mut replies) = (&mut Shard::new(0), Vec::new());
+    shard.say(&format!("rpush k {}", "x".repeat(63 << 20)));
+    let mut pop = words("blpop k 0");
+    Annex::attach_pop_note(&mut pop, &1u32.to_le_bytes());
+    let (command, now) = (Command::parse(&pop).unwrap().0, WallTime(shard.now_ms));
+    let limits = crate::Limits { work: crate::MAX_WORK, ..crate::Limits::NONE };
+    let (hint, changes) = (&crate::Hint::NONE, &mut shard.changes);
+    let ran = shard.store.execute_within((command, []), hint, now, changes, &mut replies, limits);
+    assert_eq!(ran.refusal, None);
+    let claim = Popped::decode(&replies).unwrap().claim(command.database()).unwrap();
+    assert_eq!(shard.execute(&claim), Reply::Int(1));
+}

@@ -452,7 +452,7 @@ fn a_late_attempt_at_a_lost_write_may_get_only_the_reply_of_the_same_command_sen
 }
 
 #[test]
-fn an_attempt_at_a_named_chain_may_get_oom_only_until_it_has_an_outcome() {
+fn no_attempt_at_a_named_chain_gets_oom_if_another_gets_an_outcome() {
     guards(Rule::ExactlyOnce, &[Token], |s, broken| {
         s.history.workload =
             Workload::new(1, 1).with(Extras { has_chains: true, ..Extras::default() });
@@ -466,10 +466,9 @@ fn an_attempt_at_a_named_chain_may_get_oom_only_until_it_has_an_outcome() {
         let keys = workload.steps(chain).into_iter().map(|step| step.key);
         s.history.final_reads.extend(keys.map(|key| FinalRead { key, values: Vec::new() }));
         s.say(0, Ask::Do(chain), Outcome::Dropped);
-        let mut attempts =
-            [(Ask::Stray(chain), Value::OutOfMemory), (Ask::Retry(chain), Insufficient)];
-        attempts.rotate_left(usize::from(broken));
-        attempts.into_iter().for_each(|(ask, value)| s.say(0, ask, Outcome::Value(value)));
+        let first = if broken { Value::OutOfMemory } else { Insufficient };
+        s.say(0, Ask::Stray(chain), Outcome::Value(first));
+        s.say(0, Ask::Retry(chain), Outcome::Value(Insufficient));
     });
 }
 

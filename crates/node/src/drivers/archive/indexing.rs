@@ -60,6 +60,8 @@ struct Leading {
     /// Until when cuts come sooner, for a node that is stopping.
     hurry_until: Time,
     is_finishing: bool,
+    /// Whether a cut has been made since it began to finish.
+    has_last_cut: bool,
     /// To be sent to the archivers that keep the backlog.
     waiting_cuts: Vec<Sample>,
 }
@@ -171,6 +173,7 @@ impl Indexing {
             resumed_at: now.time,
             hurry_until: Time::default(),
             is_finishing: false,
+            has_last_cut: false,
             waiting_cuts: Vec::new(),
         });
         let Leading { sampler, indexer, archivers, .. } = leading;
@@ -179,7 +182,10 @@ impl Indexing {
         let is_hurried = now.time < leading.hurry_until
             || (leading.is_finishing && !indexer.has_archived(cluster.point().progress));
         // One that may have been deposed would list an old cut at a new time. At a stop, witnesses go first.
+        // A cut behind the last would keep a distant store from ever having them all.
         if (leadership.is_confirmed || leading.is_finishing)
+            && (!leading.has_last_cut
+                || (indexer.is_idle() && !indexer.has_archived(cluster.point().progress)))
             && let Some(sample) = sampler.poll(
                 now,
                 cluster,
@@ -191,6 +197,7 @@ impl Indexing {
             if !indexer.is_nearly_idle() && !indexer.is_refused() {
                 waiting_cuts.push(sample.clone());
             }
+            leading.has_last_cut = leading.is_finishing;
             indexer.handle_sample(sample);
         }
         for (_, reply) in self.replies.try_iter().filter(|(of, _)| *of == term) {
