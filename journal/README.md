@@ -388,6 +388,23 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 992 | [A shorter manual](992-a-shorter-manual.md) |
 | 993 | [The new mechanisms, staged by someone who did not write them](993-staging-the-new-mechanisms.md) |
 | 994 | [Fresh seeds](994-fresh-seeds.md) |
+| 1000 | [What a part names](1000-what-a-part-names.md) |
+| 1001 | [A shard returns a pop that its gateway never claims](1001-a-shard-returns-a-pop.md) |
+| 1002 | [A name's lifetime is in its outcome](1002-a-names-lifetime.md) |
+| 1010 | [A broken path blames neither end](1010-a-broken-path-blames-neither-end.md) |
+| 1020 | [Every attempt has a last moment](1020-every-attempt-has-a-last-moment.md) |
+| 1030 | [node-redis needs a session, and a halt may end in place](1030-node-redis-needs-a-session.md) |
+| 1031 | [Two limits that were choices](1031-what-a-stock-client-repeats-or-loses.md) |
+| 1032 | [The Go library gives up safely](1032-the-go-library-gives-up-safely.md) |
+| 1033 | [GLIDE with an old list of the slots](1033-glide-with-an-old-list.md) |
+| 1040 | [One cluster serves](1040-one-cluster-serves.md) |
+| 1041 | [A standby without its archive](1041-a-standby-without-its-archive.md) |
+| 1042 | [A store that is far, slow or flaky](1042-a-store-that-is-far-slow-or-flaky.md) |
+| 1043 | [The numbers and times of cuts](1043-numbers-and-times-of-cuts.md) |
+| 1050 | [Users on every node](1050-users-on-every-node.md) |
+| 1051 | [Sealed outcomes](1051-sealed-outcomes.md) |
+| 1060 | [The libraries' connections, under forks, TLS and slow links](1060-the-libraries-connections.md) |
+| 1070 | [What a small disk reserves, and when it compacts](1070-what-a-small-disk-reserves.md) |
 
 ## Bugs
 
@@ -1151,12 +1168,12 @@ out of service, and E breaks another promise. Those that are still open are also
 | B380 | [A busy gateway wakes, and runs an abandoned write](bug-B380-a-busy-gateway-runs-an-abandoned-write.md) |
 | B381 | [A paced pipeline runs twice](bug-B381-a-paced-pipeline-runs-twice.md) |
 | A380 | [A write that passed a late etcd is lost unnoticed](bug-A380-a-write-that-passed-a-late-etcd.md) |
-| A600 | [One machine dies. A debit that was called committed is lost, its credit survives, and the session is never told](bug-A600-a-committed-debit-is-lost-when-a-stream-begins.md) |
+| A600 | [A stream that begins inside a version loses a committed debit](bug-A600-a-committed-debit-is-lost-when-a-stream-begins.md) |
 | A603 | [A half-failed zone's gateways drag every shard into it, and its loss takes them all](bug-A603-cut-off-gateways-drag-every-shard-into-their-failing.md) |
 | A604 | [A half-failed zone confirms writes alone, and they go with it](bug-A604-a-zone-that-fails-by-halves-takes-confirmed-writes.md) |
 | A610 | [With one copy, damage that a migration finds is not repaired, and a clean restart then loses the shard](bug-A610-damage-that-a-migration-finds-is-not-repaired.md) |
 | A615 | [`accept no-etcd` overwrites etcd's note of later commits](bug-A615-etcds-note-of-later-commits-is-overwritten.md) |
-| A616 | [A refusal that rests on that note ends when etcd is emptied](bug-A616-a-refusal-that-rests-on-etcds-note-ends-with.md) |
+| A616 | [A refusal that rests on etcd's note ends when etcd is emptied](bug-A616-a-refusal-that-rests-on-etcds-note-ends-with.md) |
 | A618 | [A busy gateway pauses within a turn](bug-A618-a-busy-gateway-that-pauses-within-a-turn-sends.md) |
 | A619 | [A gateway is cut from one node, but hears the leader](bug-A619-a-gateway-cut-from-one-node-sends-abandoned-writes.md) |
 | A620 | [A node starts while it is cut off](bug-A620-a-node-that-starts-cut-off-sends-abandoned-writes.md) |
@@ -1165,9 +1182,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | A623 | [It sends the rest of a long write](bug-A623-a-woken-gateway-sends-the-rest-of-an-abandoned.md) |
 | A624 | [It finishes a `FLUSHALL`](bug-A624-a-woken-gateway-finishes-an-abandoned-flush.md) |
 | A625 | [The Go library sends a write after its context has ended, and never hangs up](bug-A625-a-go-write-whose-context-has-ended-overwrites-a.md) |
-| A633 | [A pause of 0.3 s gives jobs to consumers that have left](bug-A633-a-short-pause-gives-jobs-to-consumers-that-have.md) |
+| A633 | [A short pause gives jobs to consumers that have left](bug-A633-a-short-pause-gives-jobs-to-consumers-that-have.md) |
 | A634 | [Jobs that nobody was given are lost with their gateway](bug-A634-a-job-that-nobody-was-given-is-lost-with.md) |
-| A635 | [A switchover loses them](bug-A635-a-switchover-loses-jobs-that-were-popped-for-nobody.md) |
+| A635 | [A switchover loses jobs that were popped for nobody](bug-A635-a-switchover-loses-jobs-that-were-popped-for-nobody.md) |
 | A636 | [node-redis 6 drops a debit that waited 5 s, and sends its credit on the same session](bug-A636-node-redis-drops-a-debit-and-sends-its-credit.md) |
 | A637 | [With no fault, `tidemark restart` makes default ioredis commit without its `WATCH`](bug-A637-a-planned-restart-makes-ioredis-overwrite-confirmed-writes.md) |
 | A638 | [After a reload, rivals overflow a chain's credit, and its debit stands](bug-A638-a-reload-lets-rivals-overflow-a-chains-credit.md) |
@@ -1185,6 +1202,10 @@ out of service, and E breaks another promise. Those that are still open are also
 | A685 | [An import from a replica deletes its only copy when the master restarts](bug-A685-an-import-from-a-replica-deletes-its-copy-when.md) |
 | A686 | [An import drops live keys if the source's clock is behind, and calls them verified](bug-A686-an-import-drops-live-keys-if-the-sources-clock.md) |
 | A687 | [0.3.0 opens upgraded disks, hides elements of lists, and then deletes them](bug-A687-the-earlier-release-opens-upgraded-disks-and-misreads-lists.md) |
+| A800 | [A pay-back overflows after a rollback reopens its chain](bug-A800-a-pay-back-overflows-after-a-rollback.md) |
+| A810 | [A cancelled blocking pop takes a job, once an asyncio process has forked](bug-A810-a-cancelled-pop-takes-a-job-after-a-fork.md) |
+| A880 | [A job that nobody was given is lost if its pop's gateway and its shard fail together](bug-A880-a-job-is-lost-with-its-gateway-and-its-shard.md) |
+| A920 | [`promote` closes a serving cluster unasked when one reply of the store is late](bug-A920-promote-takes-a-late-reply-for-silence.md) |
 | B382 | [A running coordinator commits what an old disk lacks](bug-B382-a-running-coordinator-commits-what-an-old-disk-lacks.md) |
 | E380 | [A pipeline times out while its writes wait for a copy](bug-E380-a-paced-command-times-out-after-the-faults.md) |
 | B189 | [The page gives false figures in an outage](bug-B189-the-page-in-an-outage.md) |
@@ -1192,13 +1213,13 @@ out of service, and E breaks another promise. Those that are still open are also
 | D540 | [A flood on a slow cluster gets little but errors](bug-D540-a-flood-of-slow-commands.md) |
 | B541 | [In a flood and an outage, a pipeline that has written is left in silence](bug-B541-a-queued-pipeline-is-left-in-silence.md) |
 | B601 | [A token's stale read on a suspended machine is called committed](bug-B601-a-tokens-stale-read-on-a-suspended-machine-is.md) |
-| B617 | [Without etcd, a standby coordinator serves the old history after the leader was shown later commits](bug-B617-a-standby-serves-on-after-the-leader-was-shown.md) |
+| B617 | [A standby serves the old history after the leader was shown later commits](bug-B617-a-standby-serves-on-after-the-leader-was-shown.md) |
 | B626 | [With no fault, an order that waits inside a gateway is paid twice](bug-B626-an-order-that-waits-inside-a-gateway-runs-twice.md) |
 | B627 | [One pause of a gateway runs a token's order twice](bug-B627-a-tokens-order-that-a-pause-holds-up-runs.md) |
 | B628 | [The native libraries resend an order after its key has expired](bug-B628-a-native-library-sends-an-order-after-its-key.md) |
 | B629 | [So does a paused Go service, and the cookbook's `once`](bug-B629-a-paused-go-service-resends-an-order-after-its.md) |
 | B630 | [A failover to a machine whose clock is ahead ends names early](bug-B630-one-wrong-clock-makes-an-order-run-twice.md) |
-| B631 | [So does a restore from a machine whose clock is behind](bug-B631-a-restore-from-a-machine-whose-clock-is-behind.md) |
+| B631 | [A restore from a machine whose clock is behind ends names early](bug-B631-a-restore-from-a-machine-whose-clock-is-behind.md) |
 | B632 | [An open order's key reads as absent, so `SET … NX` cancels it and it still runs](bug-B632-an-order-that-was-cancelled-by-its-key-runs.md) |
 | B639 | [After a drain, GLIDE runs a batch on one key out of order](bug-B639-after-a-drain-glide-runs-a-batch-on-one.md) |
 | B640 | [The end of a halt puts redis-py in another database](bug-B640-the-end-of-a-halt-puts-redis-py-in.md) |
@@ -1208,6 +1229,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | B654 | [`changes --after` skips changes once the store has lost its newest cuts](bug-B654-changes-skips-silently-after-the-store-has-lost-its.md) |
 | B655 | [`changes --to` gives part of its span](bug-B655-changes-up-to-a-time-that-is-not-archived.md) |
 | B656 | [One wrong clock freezes every later cut's time, so `--at` gives old data](bug-B656-one-wrong-clock-spoils-the-archive-for-good.md) |
+| B814 | [C#'s `Run` says "not sent" of an action whose debit runs](bug-B814-run-says-not-sent-of-a-debit-that-runs.md) |
 | D340 | [A full link looks like a dead machine under a short lease](bug-D340-full-link-under-a-short-lease.md) |
 | D605 | [The leader's machine loses one path and then dies, and the other two stop for good](bug-D605-a-leaders-machine-that-dies-by-halves-stops-the.md) |
 | D606 | [One cut between two zones piles every shard on the third, and all writes get `OOM`](bug-D606-a-cut-between-two-zones-piles-every-shard-on.md) |
@@ -1245,11 +1267,19 @@ out of service, and E breaks another promise. Those that are still open are also
 | D714 | [A log of renames takes most of a minute to load](bug-D714-a-log-of-renames-takes-a-minute-to-load.md) |
 | D715 | [Native clients use up a worker's files](bug-D715-native-clients-use-up-a-workers-files.md) |
 | D716 | [A pipeline of `CLIENT KILL` gets a worker killed as hung](bug-D716-a-pipeline-of-client-kills-hangs-a-worker-that.md) |
-| D720 | [A mirror keeps the memory of long replies for good, outside `max_memory`](bug-D720-a-mirror-keeps-the-memory-of-replies-for-good.md) |
+| D720 | [A mirror keeps the memory of long replies for good](bug-D720-a-mirror-keeps-the-memory-of-replies-for-good.md) |
 | D721 | [Beside a bulk load, a pause of 1.5 s ends a socket.io server](bug-D721-a-short-pause-ends-a-socket-io-server-beside.md) |
 | D722 | [A Go service with deadlines never leaves a gateway that is cut off](bug-D722-a-go-service-with-deadlines-never-leaves-a-gateway.md) |
 | D723 | [One dead shard holds up all of a Go service's calls](bug-D723-one-dead-shard-holds-up-all-of-a-go.md) |
 | D724 | [go-redis, Jedis and Lettuce stay halted on the session port](bug-D724-goredis-jedis-and-lettuce-stay-halted-on-the-session.md) |
+| D811 | [With TLS, many blocked pops stop an asyncio process for good](bug-D811-with-tls-many-pops-stop-an-asyncio-process.md) |
+| D813 | [An asyncio service with deadlines never leaves a machine that is cut off](bug-D813-deadlines-keep-python-on-a-machine-that-is-cut-off.md) |
+| D815 | [A distant native client cannot connect to a cluster of many workers](bug-D815-a-distant-native-client-cannot-connect.md) |
+| D820 | [A drain, or an added node, fills disks until a healthy cluster takes no writes](bug-D820-a-drain-fills-the-other-disks.md) |
+| D821 | [A restore of one shard that does not fit closes the whole cluster for good](bug-D821-a-restore-that-does-not-fit.md) |
+| D825 | [A bad disk under other shards keeps `restore --shards` from opening the cluster](bug-D825-a-full-disk-under-other-shards.md) |
+| D890 | [One dead shard holds up all of an asyncio or TypeScript service's calls](bug-D890-a-dead-shard-holds-up-asyncio-and-typescript.md) |
+| D921 | [With a distant store, every clean stop takes ten seconds and exits with 1](bug-D921-a-clean-stop-never-catches-up-with-a-distant-store.md) |
 | E570 | [After a rollback, a sound copy can be called damaged](bug-E570-sound-copy-called-damaged.md) |
 | E500 | [A run of short pauses gives `CLUSTERDOWN` too soon](bug-E500-short-pauses-add-up-to-clusterdown.md) |
 | E602 | [A clock that is set back lets a token lose more than a second](bug-E602-a-clock-that-is-set-back-lets-a-token.md) |
@@ -1281,3 +1311,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | E728 | [While a paused etcd stalls all commits, it says "Nothing is holding the commit point back". With no leader it gives no lag, and dead nodes stay green](bug-E728-while-a-paused-etcd-stalls-all-commits-it-says.md) |
 | E729 | [It shows a frozen node's old figures as live for 5 s, and calls a refused token a dead node](bug-E729-it-shows-a-frozen-nodes-old-figures-as-live.md) |
 | E730 | [It shows different hot keys alike, since it cuts long names with no mark and folds spaces. An idle cluster seems to have data at risk](bug-E730-it-shows-different-hot-keys-alike-since-it-cuts.md) |
+| E801 | [Chains that delete the same key take a worker far past its memory](bug-E801-chains-that-delete-one-key-pass-the-memory-limit.md) |
+| E812 | [A large value on a slow link leaves an asyncio or TypeScript session in doubt for good](bug-E812-a-large-value-on-a-slow-link-stays-in-doubt.md) |
+| E840 | [A claimant that lost a race for the store waits, though nobody leads](bug-E840-a-claimant-that-lost-a-race-waits-though-nobody-leads.md) |
+| E860 | [A shard that moves just as its node comes back leaves a gap in the archive](bug-E860-a-move-just-after-a-restart-leaves-a-gap.md) |
+| E900 | [A durable blocking pop cannot take a large job](bug-E900-a-durable-pop-cannot-take-a-large-job.md) |
