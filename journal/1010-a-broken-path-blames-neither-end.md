@@ -25,7 +25,7 @@ A review proposed that owners and new copies go only to the core, and that no an
 | Always leave the cover out | Only while the core has room, unless a shard cannot commit or be reached | One cut of three machines would put half as much again on the others, where a tunnel costs no memory |
 | One end of a path | Both ends of a lone path, if gateways miss both and there is room | The other end's gateway would need a tunnel for as long as the cut lasts |
 | New copies only in the core | Wherever their owner reaches, the core first | With three machines, the one that is left out is the only place for a third copy |
-| A silence that no standby confirms is no loss | It is one after 1.2 s without any answer | The last zone must go on once the others have no live machine, and with them no standby. That would need an operator's order otherwise |
+| A silence that no standby confirms is no loss | It is one after 1.2 s without any answer, if most witnesses still answer | The last zone must go on once the others have no live machine, and with them no standby. That would need an operator's order otherwise |
 | A leader in the faulty zone gives way | Only if a standby hears more, as before | Its workers' paths do not hinder it, and its successor would have to find the table out again |
 
 The fourth is safe for a fault of one zone. If the leader hears any machine outside its own, the roll call gets through. If it hears none, it has no majority of witnesses.
@@ -35,6 +35,12 @@ It is not safe after a zone is gone, if nothing passes between the other two and
 
 Its faults ended within four seconds, and a copy is condemned after ten. `--half-broken` cuts a zone one way or both, by port or by packet size, from some machines or all, steadily or in fits, or hangs its disks. It does so for up to 25 s, and then takes the zone away.
 It also had no trial writes, so an idle hung disk never showed. And its store fails within a second where etcd's client takes five, which hid [D607](bug-D607-a-leader-cut-off-from-etcd-stops-all-writes.md).
+
+Its first 1,500 seeds in `--on-crash recover` found three more flaws, none of which the model could show:
+
+- While only some newcomers had the record, those alone became witnesses, and one zone had half. Every group is now checked, wherever it came from.
+- A leader that was cut off with the largest zone took the standbys' silence for a loss. It could announce nothing, but the store might have passed that decision on. It now needs most witnesses to answer.
+- A shard that had loaded waited for ever if its only other zone was one that the leader did not hear. It now tries another copy.
 
 ## Cost
 

@@ -425,8 +425,10 @@ impl Marks {
         let verdicts = cx.verdicts(now);
         let may_run = |&it: &NodeId| is_overdue(it) && !is_draining(it) && !verdicts.is_lost(it);
         let unheard = current.difference(&wanted).copied().filter(may_run);
-        if let Some(enough) = outliving_a_zone(&cx.view.zones, current, &wanted, unheard) {
-            reached("coordinator: keeps a witness that it does not hear");
+        if let Some(enough) = outliving_a_zone(&cx.view.zones, current, &wanted, unheard)
+            && !planted("choose witnesses in any zone")
+        {
+            reached("coordinator: keeps its witnesses able to outlive a zone");
             wanted = enough;
         }
         let fewest = if needs_two { 2 } else { cx.view.settings.copies };
@@ -648,7 +650,7 @@ fn outliving_a_zone(
     zones: &Zones,
     current: &Nodes,
     wanted: &Nodes,
-    mut unheard: impl Iterator<Item = NodeId> + Clone,
+    unheard: impl Iterator<Item = NodeId> + Clone,
 ) -> Option<Nodes> {
     let (machines, all) = (Zones::default(), wanted.iter().copied().chain(unheard.clone()));
     let zones = if zones.are_enough_among(all) { zones } else { &machines };
@@ -658,9 +660,10 @@ fn outliving_a_zone(
     let mut nodes = Vec::from_iter(wanted.iter().copied());
     nodes.sort_by_key(|node| !current.contains(node));
     let most = current.len().max(wanted.len());
-    unheard.find_map(|node| {
-        let is_new_zone = nodes.iter().all(|&it| !zones.are_shared(it, node));
-        nodes.extend(is_new_zone.then_some(node));
+    // It may be enough to leave some out, as while only some of the newcomers have the record.
+    [None].into_iter().chain(unheard.map(Some)).find_map(|node| {
+        let is_new_zone = |node: &NodeId| nodes.iter().all(|&it| !zones.are_shared(it, *node));
+        nodes.extend(node.filter(is_new_zone));
         let voters = zones.choose_voters(nodes.iter().copied(), most);
         zones.spare_a_majority(voters.iter().copied()).then(|| Nodes::from_iter(voters))
     })

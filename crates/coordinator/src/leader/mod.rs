@@ -583,6 +583,9 @@ impl Leader {
         cx.reviewed_at = now;
         cx.timers.set(Timer::Review, now + cx.timing().review_every.max(cx.gathering_time()));
         let (health, facts) = cx.health_and_facts(now);
+        let marks = &publisher.marks;
+        health.absences.are_witnesses_prompt =
+            marks.witnesses.are_prompt(now, &marks.stored().witnesses);
         health.review(facts);
         survey::call_roll(cx, now, links);
         commits.count_connections(cx, links);

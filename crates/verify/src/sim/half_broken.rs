@@ -154,7 +154,7 @@ impl HalfFailure {
             self.await_commits(world, "while the fault lasts")?;
             let owners =
                 BTreeSet::from_iter(status(world).shards.iter().map(|it| it.placement.owner));
-            if world.env.nodes - owners.len() > self.zone.len().max(2) {
+            if world.env.nodes - owners.len() > self.largest_suspect_zone(world).max(2) {
                 return Err(format!("Room: only nodes {owners:?} have shards"));
             }
         }
@@ -177,6 +177,17 @@ impl HalfFailure {
         world.run_for(Duration::from_secs(5));
         world.env.history.faults[fault].ended = world.env.now;
         finish(world)
+    }
+
+    /// A cut between two zones is as much the fault of either.
+    fn largest_suspect_zone(&self, world: &World) -> usize {
+        let has_all = |zone: &Vec<Host>| {
+            self.paths
+                .iter()
+                .all(|(a, b)| zone.contains(a) || zone.contains(b) || *a.max(b) == STORE_HOST)
+        };
+        let zones = (0..world.env.nodes).map(|host| world.env.zone_around(host));
+        zones.filter(has_all).map(|zone| zone.len()).max().unwrap_or(0)
     }
 
     fn set(&self, world: &mut World, is_on: bool) {

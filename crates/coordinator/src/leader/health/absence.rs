@@ -4,8 +4,8 @@
 //! if the leader hears any node outside its own zone. A node is gone once a standby in another zone does not hear it
 //! either, and no standby does.
 //!
-//! It is also gone if no standby answers for long. The leader then hears only its own zone, and has most witnesses only if
-//! a zone was gone before, or else the standbys are gone too.
+//! It is also gone if no standby answers for long, while most witnesses still do. Then the standbys are gone too, or a zone
+//! was gone before. A leader that has no such majority decides nothing, since a successor might inherit it from the store.
 
 use std::collections::BTreeMap;
 
@@ -27,13 +27,15 @@ pub(in crate::leader) struct Absences {
     /// The leader's node.
     own: NodeId,
     has_standbys: bool,
+    pub are_witnesses_prompt: bool,
     silences: BTreeMap<NodeId, Silence>,
     call_at: Time,
 }
 
 impl Absences {
     pub(super) fn new(own: NodeId, has_standbys: bool) -> Absences {
-        Absences { own, has_standbys, silences: BTreeMap::new(), call_at: Time::default() }
+        let (are_witnesses_prompt, silences, call_at) = Default::default();
+        Absences { own, has_standbys, are_witnesses_prompt, silences, call_at }
     }
 
     pub(super) fn review(&mut self, facts: Facts) {
@@ -84,7 +86,8 @@ impl Absences {
         let is_old = |&at: &Time| now - at > ANSWER_WITHIN;
         self.silences.get(&node).is_some_and(|it| {
             !self.has_standbys
-                || (it.hearers.values().all(is_old) && (it.is_confirmed || is_old(&it.since)))
+                || (it.hearers.values().all(is_old)
+                    && (it.is_confirmed || (is_old(&it.since) && self.are_witnesses_prompt)))
                 || planted("take the leader's word that a node is gone")
         })
     }
