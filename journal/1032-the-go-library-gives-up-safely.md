@@ -8,9 +8,13 @@ Goroutines share connections, so one caller's giving up must reach the gateway w
 | --- | --- |
 | Close the connection | Every other caller's `Do` on it would end in doubt |
 | Close it once no live caller waits | Their replies wait for the same paused gateway, so the hang-up would come too late |
-| Close only the sending side | Chosen. The gateway sees a hang-up. With no fault it still answers the others |
+| Close only the sending side | Built first, and wrong twice. While replies flow the gateway takes the client to be there (A913). Once they stop it fails every write on the connection (E911) |
+| Share only among like deadlines | Argued. Nothing foretells a context that is cancelled by hand, as an HTTP request's is |
+| Cancel one write by name | Argued. It needs a new command, which a paused gateway might read after the write |
+| A connection to itself for each `Do` that may write and be given up | Chosen. It is reset when the call ends. At most 256 are lent for each lane, and more calls wait, since a stall must not use up a gateway's connections |
+| The same for `ChainOnce` | Not needed, since it can be sent again. Orders share a connection, and one that is given up resets it. The others go again at once, each alone, so that hasty callers cannot starve them |
 
-It waits until the write is 50 ms old, since most replies are about to come, and that is half of the shortest usable lease.
+A shared connection is kept until the order is 50 ms old, since most replies are about to come, and that is half of the shortest usable lease.
 
 ## A late order (B629)
 

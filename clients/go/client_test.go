@@ -254,7 +254,9 @@ func TestASilentServerIsLeftAlthoughItsOnlyCallerGivesUpFirst(t *testing.T) {
 	giveUp(session.Do)
 	cluster.Until(t, "the worker to be left", func() bool { return !worker.isReachable.Load() })
 
-	must(client.Do(background, "PING")) // Without a connection, the write would be taken back unsent.
+	ctx, cancel := context.WithCancel(background)
+	defer cancel()
+	must(client.Do(ctx, "SET", "warm", 1)) // Without a connection, the write would be taken back unsent.
 	first := client.preferred.Load()
 	mute.address.Store(client.gateways[first].address)
 	giveUp(client.Do)
@@ -372,5 +374,10 @@ func BenchmarkCommands(b *testing.B) {
 	for name, urls := range map[string][]string{"fast-port": c.URLs(cluster.Fast), "valkey": {cluster.Valkey(b)}} {
 		client := connect(b, urls, Options{})
 		run(name, func() do { return client.Do })
+		ctx, cancel := context.WithCancel(background)
+		defer cancel()
+		run(name+"-cancellable", func() do {
+			return func(_ context.Context, command ...any) (any, error) { return client.Do(ctx, command...) }
+		})
 	}
 }

@@ -69,19 +69,97 @@ func TestARequestIsNotSentAfterItsCallOrItsLastMoment(t *testing.T) {
 	expect(t, []any{(<-first).reply, (<-last).reply}, []any{int64(1), int64(2)})
 }
 
-func TestAnAbandonedWriteHangsUpAndOthersStillGetTheirReplies(t *testing.T) {
-	p, accept := openFalse(t)
+// A call is a command that a false gateway has read, with its connection.
+type call struct {
+	peer
+	command []any
+}
+
+// connectFalse gives a client of a gateway that answers only greetings and questions, and hands over the rest.
+func connectFalse(t *testing.T) (*Client, chan call) {
+	listener, calls := must(net.Listen("tcp", "127.0.0.1:0")), make(chan call, 2*maxLent)
+	t.Cleanup(func() { listener.Close() })
+	serve := func(it peer) {
+		for command := it.next(); command != nil; command = it.next() {
+			switch command[0] {
+			case "CLIENT", "PING":
+				io.WriteString(it, "+OK\r\n")
+			case "SESSION", "TIDEMARK":
+				io.WriteString(it, "-ERR no\r\n")
+			default:
+				calls <- call{it, command}
+			}
+		}
+		calls <- call{peer: it}
+	}
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			go serve(peer{socket, bufio.NewReader(socket)})
+		}
+	}()
+	return connect(t, []string{"redis://" + listener.Addr().String()}, Options{Patience: -1, Timeout: time.Minute}), calls
+}
+
+func begin(do func(context.Context) error) (context.CancelFunc, chan error) {
 	ctx, cancel := context.WithCancel(background)
-	abandoned := start(ctx, p, request{command: words{"abandoned"}, mustNotLinger: true})
-	live := start(background, p, request{command: words{"live"}})
-	server := accept()
-	expect(t, fmt.Sprint(server.next(), server.next()), "[abandoned] [live]")
-	cancel()
-	expect(t, (<-abandoned).fate, noAnswer)
-	_, err := server.from.ReadByte()
-	expect(t, err, io.EOF)
-	io.WriteString(server, ":1\r\n:2\r\n")
-	expect(t, (<-live).reply, int64(2))
+	done := make(chan error, 1)
+	go func() { done <- do(ctx) }()
+	return cancel, done
+}
+
+func TestAnAbandonedWriteEndsItsConnectionAndHarmsNoOtherCall(t *testing.T) {
+	client, calls := connectFalse(t)
+	for _, do := range []func(context.Context) error{
+		func(ctx context.Context) error { _, err := client.Do(ctx, "INCR", "n"); return err },
+		func(ctx context.Context) error {
+			_, err := client.ChainOnce(ctx, "order", time.Hour, Command{"INCR", "n"})
+			return err
+		},
+	} {
+		cancel, abandoned := begin(do)
+		_, patient := begin(do)
+		first, second := <-calls, <-calls
+		cancel()
+		errorOf[*InDoubtError](t, <-abandoned)
+		// Only an order shares its connection, since it can be sent again.
+		isShared := first.Conn == second.Conn
+		expect(t, isShared && first.command[0] != "CHAIN", false)
+		ended, live := <-calls, first
+		if isShared {
+			if live = <-calls; live.command == nil {
+				ended, live = live, ended
+			}
+		} else if ended.Conn == first.Conn {
+			live = second
+		}
+		expect(t, ended.command == nil, true)
+		io.WriteString(live, "*1\r\n:1\r\n")
+		expect(t, <-patient, nil)
+	}
+}
+
+func TestWritesWaitForAConnectionAndIdleOnesCloseWhenOneBreaks(t *testing.T) {
+	client, calls := connectFalse(t)
+	do := func(ctx context.Context) error { _, err := client.Do(ctx, "INCR", "n"); return err }
+	var held []call
+	for range maxLent {
+		begin(do)
+		held = append(held, <-calls)
+	}
+	ctx, cancel := context.WithTimeout(background, stalledAfter)
+	defer cancel()
+	expect(t, errors.Is(do(ctx), ErrUnavailable), true)
+	_, next := begin(do)
+	io.WriteString(held[0], ":1\r\n")
+	expect(t, (<-calls).Conn == held[0].Conn, true)
+	io.WriteString(held[0], ":2\r\n")
+	expect(t, <-next, nil)
+	held[1].Close()
+	for ended := range calls {
+		if ended.Conn == held[0].Conn {
+			return
+		}
+	}
 }
 
 func TestASessionDoesNotRetryAnOrderLate(t *testing.T) {

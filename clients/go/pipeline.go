@@ -3,7 +3,6 @@ package tidemark
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"runtime"
@@ -66,6 +65,8 @@ type request struct {
 	sendBy lastMoment
 	// It has no token, and must not run long after its call has returned.
 	mustNotLinger bool
+	// It has a connection to itself.
+	isAlone bool
 }
 
 // An exchange is a request that has no reply yet.
@@ -74,8 +75,7 @@ type exchange struct {
 	blocks time.Duration
 	sendBy lastMoment
 	// How much of the buffer it takes, while it is unsent.
-	bytes       int
-	isAbandoned bool
+	bytes int
 	// Its reply must be a token and a value. Any other shape shows that replies are out of step.
 	takesToken bool
 	done       chan result
@@ -98,9 +98,6 @@ type pipeline struct {
 	owed        []*exchange
 	unsentCount int
 	answers     int
-	// It takes no more requests, and ends once those that were sent are answered.
-	isHangingUp bool
-	hasHungUp   bool
 }
 
 // openPipeline connects in the background. While a reply is late it calls isHopeless, and fails if that says so.
@@ -135,10 +132,6 @@ func (p *pipeline) send(ctx context.Context, r request) result {
 	e := exchanges.Get().(*exchange)
 	e.madeAt, e.blocks, e.sendBy, e.takesToken = time.Now(), r.blocks, r.sendBy, len(r.prefix) > 0
 	p.mu.Lock()
-	if p.isHangingUp {
-		p.mu.Unlock()
-		return result{fate: notSent, err: errHungUp}
-	}
 	if p.life.Err() != nil {
 		p.mu.Unlock()
 		return result{fate: notSent, err: p.reason()}
@@ -158,7 +151,7 @@ func (p *pipeline) send(ctx context.Context, r request) result {
 		exchanges.Put(e)
 		return got
 	case <-ctx.Done():
-		return p.abandon(e, ctx.Err(), r.mustNotLinger)
+		return p.abandon(e, ctx.Err(), r.mustNotLinger && !r.isAlone)
 	}
 }
 
@@ -179,8 +172,7 @@ func (p *pipeline) abandon(e *exchange, why error, mustNotLinger bool) result {
 		return got
 	default:
 	}
-	e.isAbandoned = true
-	if mustNotLinger || p.isHangingUp {
+	if mustNotLinger {
 		// Nearly always the reply is about to come, and the connection can be kept.
 		time.AfterFunc(stalledAfter-time.Since(e.madeAt), func() { p.hangUpOn(e) })
 	}
@@ -205,37 +197,15 @@ func (p *pipeline) takeBack(why error, isChosen func(*exchange) bool) {
 	p.owed, p.unsent, p.unsentCount = owed, unsent, len(owed)-sent
 }
 
-// hangUpOn keeps an abandoned write from landing on what its caller writes next. A gateway that has
-// been held up drops the writes of a client that has hung up. Only the sending side is closed while
-// other callers wait, so they still get their replies.
+// hangUpOn keeps an abandoned write from landing on what its caller writes next. A gateway drops the
+// writes of a client that has left, and one that still takes replies has not. So the whole connection
+// ends, and such a write may share one only with requests that can be sent again.
 func (p *pipeline) hangUpOn(e *exchange) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !slices.Contains(p.owed, e) {
-		return
-	}
-	p.isHangingUp = true
-	p.takeBack(errHungUp, func(*exchange) bool { return true })
-	if !slices.ContainsFunc(p.owed, func(it *exchange) bool { return !it.isAbandoned }) {
+	if slices.Contains(p.owed, e) {
 		p.close(errHungUp)
-		return
 	}
-	p.wakeWriter()
-	// The writer may be stuck behind a full socket.
-	time.AfterFunc(suspectAfter, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if !p.hasHungUp {
-			p.close(errHungUp)
-		}
-	})
-}
-
-// isSpent reports whether it takes no more requests.
-func (p *pipeline) isSpent() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.isHangingUp || p.isClosed()
 }
 
 // backlog gives how many replies are owed, and for how long the oldest has been.
@@ -268,10 +238,6 @@ func (p *pipeline) write(socket net.Conn) error {
 			p.mu.Unlock()
 			return nil
 		}
-		if p.isHangingUp {
-			p.mu.Unlock()
-			return p.hangUp(socket)
-		}
 		p.takeBack(errTooLate, func(e *exchange) bool { return e.sendBy.hasPassed() })
 		batch, p.unsent, p.unsentCount = p.unsent, batch[:0], 0
 		p.mu.Unlock()
@@ -282,24 +248,6 @@ func (p *pipeline) write(socket net.Conn) error {
 			batch = nil
 		}
 	}
-}
-
-// hangUp closes the sending side, and waits for the server to close the other.
-func (p *pipeline) hangUp(socket net.Conn) error {
-	layers := []net.Conn{socket}
-	if secure, ok := socket.(*tls.Conn); ok {
-		layers = append(layers, secure.NetConn())
-	}
-	for _, layer := range layers {
-		if half, ok := layer.(interface{ CloseWrite() error }); !ok || half.CloseWrite() != nil {
-			return errHungUp
-		}
-	}
-	p.mu.Lock()
-	p.hasHungUp = true
-	p.mu.Unlock()
-	<-p.life.Done()
-	return nil
 }
 
 func (p *pipeline) read(socket net.Conn) error {

@@ -58,6 +58,7 @@ type server struct {
 	lanes [laneCount][]*pipeline
 	// Blocking commands have a connection each. These are idle.
 	spares [laneCount][]*pipeline
+	pools  [laneCount]*pool
 	// For the client's own questions.
 	aside *pipeline
 	// When it last answered a PING, which many blocked connections can share.
@@ -75,6 +76,9 @@ func (s *server) send(ctx context.Context, l lane, r request) result {
 	if s.isForDownShard(r.command) {
 		l |= isDown
 	}
+	if r.isAlone {
+		return s.sendAlone(ctx, l, r)
+	}
 	for {
 		// Another caller's hang-up is nothing against this server.
 		if got := s.shared(l).send(ctx, r); got.fate != notSent || got.err != errHungUp {
@@ -87,7 +91,7 @@ func (s *server) send(ctx context.Context, l lane, r request) result {
 func (s *server) shared(l lane) *pipeline {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lanes[l] = slices.DeleteFunc(s.lanes[l], (*pipeline).isSpent)
+	s.lanes[l] = slices.DeleteFunc(s.lanes[l], (*pipeline).isClosed)
 	var best *pipeline
 	var shortest time.Duration
 	for _, p := range s.lanes[l] {

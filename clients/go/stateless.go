@@ -3,6 +3,7 @@ package tidemark
 import (
 	"context"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -31,6 +32,9 @@ func (c *Client) ChainOnce(ctx context.Context, key string, keep time.Duration, 
 // After a broken connection or INDOUBT the error is a final [*InDoubtError], so prefer
 // [Client.ChainOnce] or a [Session] for a write that must happen. Any other error of the server's is
 // a [*CommandError], since without a token nothing tells a refusal from a script's own error.
+//
+// A write whose context can end has a connection to itself, so that it can be stopped. Up to 256 of
+// them are under way at a gateway, and others wait. All other commands are pipelined, which is faster.
 func (c *Client) Do(ctx context.Context, command ...any) (any, error) {
 	return c.do(ctx, command, false)
 }
@@ -53,6 +57,16 @@ func (c *Client) do(ctx context.Context, given Command, mayRepeat bool) (any, er
 	}
 	return c.sendTokenless(ctx, command, plain, c.options.Patience, mayRepeat)
 }
+
+// Commands that change nothing, so that it does no harm if they run late. Any other is taken for a write.
+var reads = strings.Fields(`BITCOUNT BITFIELD_RO BITPOS DBSIZE DUMP ECHO EVALSHA_RO EVAL_RO EXISTS EXPIRETIME FCALL_RO
+	GEODIST GEOHASH GEOPOS GEOSEARCH GET GETBIT GETRANGE HEXISTS HGET HGETALL HKEYS HLEN HMGET HPTTL HRANDFIELD HSCAN
+	HSTRLEN HTTL HVALS INFO KEYS LINDEX LLEN LPOS LRANGE MGET PEXPIRETIME PFCOUNT PING PTTL RANDOMKEY SCAN SCARD SDIFF
+	SINTER SINTERCARD SISMEMBER SMEMBERS SMISMEMBER SRANDMEMBER SSCAN STRLEN SUNION TIME TTL TYPE XINFO XLEN XPENDING
+	XRANGE XREAD XREVRANGE ZCARD ZCOUNT ZDIFF ZINTER ZINTERCARD ZLEXCOUNT ZMSCORE ZRANDMEMBER ZRANGE ZRANGEBYLEX
+	ZRANGEBYSCORE ZRANK ZREVRANGE ZREVRANGEBYLEX ZREVRANGEBYSCORE ZREVRANK ZSCAN ZSCORE ZUNION`)
+
+func (w words) isRead() bool { return slices.Contains(reads, strings.ToUpper(w[0])) }
 
 // A chain's outcome ends by naming the step that failed. A refusal of a step goes on after that.
 var namesAStep = regexp.MustCompile(`, in command \d+ \('\w+'\)$`)
@@ -81,10 +95,18 @@ func (c *Client) sendTokenless(ctx context.Context, command words, l lane, patie
 	}
 	mayHaveRun := false
 	r := request{command: command, blocks: blockingTime(command), sendBy: lastMomentOf(command)}
-	r.mustNotLinger = !mayRepeat || command.isChainOnce()
+	r.mustNotLinger = ctx.Done() != nil && (command.isChainOnce() || (!mayRepeat && !command.isRead()))
+	// The plain lane has calls that cannot be sent again, so nobody may hang up on it.
+	r.isAlone = r.mustNotLinger && l&plain != 0
 	tries := c.attempts(ctx, patience)
 	for tries.next() {
-		switch got := tries.send(l|tokenless, r); {
+		got := tries.send(l|tokenless, r)
+		if got.err == errHungUp && mayRepeat {
+			// Another caller gave up. That is nothing against the gateway, and must not happen to this call twice.
+			mayHaveRun, r.isAlone = true, true
+			got = tries.send(l|tokenless, r)
+		}
+		switch {
 		case got.fate == answered:
 			return outcomeOf(command, got.reply)
 		case isOutcome(command, got, mayRepeat):
