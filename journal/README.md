@@ -784,7 +784,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | C694 | [A token opens a database that its user may not select](bug-C694-a-token-opens-a-database-that-its-user-may.md) |
 | C695 | [`MONITOR` shows a token's commands from such a database](bug-C695-monitor-shows-a-tokens-commands-from-a-forbidden-database.md) |
 | C696 | [A write that waits out an outage keeps its old rights](bug-C696-a-write-that-waits-out-an-outage-keeps-its.md) |
-| C697 | [An order's key shows balances that its reader may not see](bug-C697-an-orders-key-shows-balances-that-its-reader-may.md) |
+| C697 | [A user who may read an order's key, and guesses its steps, can learn their replies](bug-C697-an-orders-key-shows-balances-that-its-reader-may.md) |
 | C698 | [A password in an etcd URL reaches the log, `status` and the page](bug-C698-a-password-in-an-etcd-url-reaches-the-log.md) |
 | C699 | [A slip in the config logs a secret](bug-C699-a-slip-in-the-config-logs-a-secret.md) |
 | D1a | [Some shards were never compacted](bug-D1a-shards-never-compacted.md) |
@@ -1277,8 +1277,10 @@ out of service, and E breaks another promise. Those that are still open are also
 | D815 | [A distant native client cannot connect to a cluster of many workers](bug-D815-a-distant-native-client-cannot-connect.md) |
 | D820 | [A drain, or an added node, fills disks until a healthy cluster takes no writes](bug-D820-a-drain-fills-the-other-disks.md) |
 | D821 | [A restore of one shard that does not fit closes the whole cluster for good](bug-D821-a-restore-that-does-not-fit.md) |
+| D823 | [In an upgrade, `restart` stops a node whose new binary cannot run](bug-D823-restart-stops-a-node-for-a-binary-that.md) |
 | D825 | [A bad disk under other shards keeps `restore --shards` from opening the cluster](bug-D825-a-full-disk-under-other-shards.md) |
 | D890 | [One dead shard holds up all of an asyncio or TypeScript service's calls](bug-D890-a-dead-shard-holds-up-asyncio-and-typescript.md) |
+| D901 | [Durable consumers cannot work off a queue on a tight disk](bug-D901-durable-pops-jam-on-a-tight-disk.md) |
 | D921 | [With a distant store, every clean stop takes ten seconds and exits with 1](bug-D921-a-clean-stop-never-catches-up-with-a-distant-store.md) |
 | E570 | [After a rollback, a sound copy can be called damaged](bug-E570-sound-copy-called-damaged.md) |
 | E500 | [A run of short pauses gives `CLUSTERDOWN` too soon](bug-E500-short-pauses-add-up-to-clusterdown.md) |
@@ -1307,12 +1309,14 @@ out of service, and E breaks another promise. Those that are still open are also
 | E719 | [A long `CHAIN ONCE` with a long name never begins](bug-E719-a-long-chain-with-a-long-name-never-begins.md) |
 | E725 | [In an outage, each pipelined chain takes another 0.75 s](bug-E725-a-pipeline-of-chains-takes-a-quarter-timeout-for.md) |
 | E726 | [A killed connection with a blocked pop stays open](bug-E726-a-killed-connection-with-a-blocked-pop-stays-open.md) |
-| E727 | [The page is plain green while the archive is broken. It calls a paused archiver a paused node](bug-E727-the-page-is-plain-green-while-the-archive-is.md) |
-| E728 | [While a paused etcd stalls all commits, it says "Nothing is holding the commit point back". With no leader it gives no lag, and dead nodes stay green](bug-E728-while-a-paused-etcd-stalls-all-commits-it-says.md) |
-| E729 | [It shows a frozen node's old figures as live for 5 s, and calls a refused token a dead node](bug-E729-it-shows-a-frozen-nodes-old-figures-as-live.md) |
-| E730 | [It shows different hot keys alike, since it cuts long names with no mark and folds spaces. An idle cluster seems to have data at risk](bug-E730-it-shows-different-hot-keys-alike-since-it-cuts.md) |
+| E727 | [The web page stays green while the archive is broken](bug-E727-the-page-is-plain-green-while-the-archive-is.md) |
+| E728 | [The web page says that nothing holds commits back while etcd does](bug-E728-while-a-paused-etcd-stalls-all-commits-it-says.md) |
+| E729 | [The web page shows a frozen node's figures as live, and calls a refused token a dead node](bug-E729-it-shows-a-frozen-nodes-old-figures-as-live.md) |
+| E730 | [The web page shows different hot keys alike](bug-E730-it-shows-different-hot-keys-alike-since-it-cuts.md) |
 | E801 | [Chains that delete the same key take a worker far past its memory](bug-E801-chains-that-delete-one-key-pass-the-memory-limit.md) |
 | E812 | [A large value on a slow link leaves an asyncio or TypeScript session in doubt for good](bug-E812-a-large-value-on-a-slow-link-stays-in-doubt.md) |
+| E822 | [`restart` refuses to apply the raised limit that a stopped restore needs](bug-E822-restart-refuses-to-raise-the-limit-that-stopped.md) |
+| E824 | [Restoring one shard of thousands closes a live cluster for over a minute](bug-E824-a-restore-of-one-shard-of-thousands-closes.md) |
 | E840 | [A claimant that lost a race for the store waits, though nobody leads](bug-E840-a-claimant-that-lost-a-race-waits-though-nobody-leads.md) |
 | E860 | [A shard that moves just as its node comes back leaves a gap in the archive](bug-E860-a-move-just-after-a-restart-leaves-a-gap.md) |
 | E900 | [A durable blocking pop cannot take a large job](bug-E900-a-durable-pop-cannot-take-a-large-job.md) |

@@ -1,4 +1,4 @@
-# E727. The page is plain green while the archive is broken. It calls a paused archiver a paused node
+# E727. The web page stays green while the archive is broken
 
 **Open.** An independent tester of the page found it in 0.4.0. No fix has been tried yet.
 

@@ -1,4 +1,4 @@
-# E728. While a paused etcd stalls all commits, it says "Nothing is holding the commit point back". With no leader it gives no lag, and dead nodes stay green
+# E728. The web page says that nothing holds commits back while etcd does
 
 **Open.** An independent tester of the page found it in 0.4.0. No fix has been tried yet.
 

@@ -1,4 +1,4 @@
-# E729. It shows a frozen node's old figures as live for 5 s, and calls a refused token a dead node
+# E729. The web page shows a frozen node's figures as live, and calls a refused token a dead node
 
 **Open.** An independent tester of the page found it in 0.4.0. No fix has been tried yet.
 

@@ -1,4 +1,4 @@
-# E730. It shows different hot keys alike, since it cuts long names with no mark and folds spaces. An idle cluster seems to have data at risk
+# E730. The web page shows different hot keys alike
 
 **Open.** An independent tester of the page found it in 0.4.0. No fix has been tried yet.
 

@@ -77,7 +77,7 @@ pub struct Withheld<'a> {
     /// No later than the one in which it ran.
     pub worldline: WorldLine,
     pub uptime: Duration,
-    /// The command that undoes it. It is empty once the pop is claimed, or if it is too long.
+    /// The command that undoes it. It is empty once the pop is claimed, or if there is no room for it.
     pub push: &'a [u8],
 }
 

@@ -299,6 +299,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "open bug C697:")]
+    fn an_outcome_keeps_its_replies_from_a_reader_who_guesses_its_steps() {
+        let balance = Reply::Array(vec![Reply::Int(987654321)]);
+        let value = outcome(&["DEBIT gold:ann 30"], &balance).unwrap();
+        let mut guesses =
+            (1..100).map(|price| repeat(&[&format!("DEBIT gold:ann {price}")], &value));
+        assert!(guesses.all(|it| it != balance), "open bug C697: the key alone gives the balance");
+    }
+
+    #[test]
     fn a_record_keeps_its_form_with_a_name_and_without() {
         let named = b"\0\xC1\x04\x05setex\x05order\x0260\0\x02\x04INCR\x01a";
         assert_eq!(Chain::parse(&request("60", &["INCR a"])).unwrap().as_bytes(), named);

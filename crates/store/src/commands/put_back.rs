@@ -121,7 +121,9 @@ pub fn pop_with_note<'a>(
         db.lend(key, deadline, &loans)?;
         out.bulk(&Note::encode(pop, &loans));
         if let Some(worldline) = withheld_in {
-            let reply = Some(&out.bytes[start..]).filter(|it| it.len() <= MAX_RETURNABLE_BYTES);
+            // On a full disk a pop must log less than it frees.
+            let most_bytes = if db.is_disk_full() { 0 } else { MAX_RETURNABLE_BYTES };
+            let reply = Some(&out.bytes[start..]).filter(|it| it.len() <= most_bytes);
             let push = reply.and_then(Popped::decode).map(|it| it.push(db.database(), origin));
             db.withhold(pop, WorldLine(worldline), &push.unwrap_or_default());
         }

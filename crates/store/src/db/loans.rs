@@ -46,6 +46,10 @@ impl Db<'_> {
         });
     }
 
+    pub fn is_disk_full(&self) -> bool {
+        self.limits.is_disk_full
+    }
+
     pub fn is_withheld(&self, pop: PopId) -> bool {
         self.has_entry_in(Database::LOANS, &pop.withheld_name())
     }

@@ -254,3 +254,15 @@ fn a_pop_of_the_longest_element_can_be_withheld_and_claimed() {
     let claim = Popped::decode(&replies).unwrap().claim(command.database()).unwrap();
     assert_eq!(shard.execute(&claim), Reply::Int(1));
 }
+
+#[test]
+fn a_withheld_pop_does_not_log_its_element_on_a_full_disk() {
+    let (shard, mut pop) = (&mut Shard::new(0), words("blpop k 0"));
+    shard.say(&format!("rpush k {}", "x".repeat(20_000)));
+    Annex::attach_pop_note(&mut pop, &1u32.to_le_bytes());
+    let (command, now) = (Command::parse(&pop).unwrap().0, WallTime(shard.now_ms));
+    let limits = crate::Limits { is_disk_full: true, ..crate::Limits::NONE };
+    let (hint, mut changes, mut replies) = (&crate::Hint::NONE, Changes::default(), Vec::new());
+    shard.store.execute_within((command, []), hint, now, &mut changes, &mut replies, limits);
+    assert!(replies.len() > 20_000 && changes.redo_len() < 1000, "{}", changes.redo_len());
+}
