@@ -26,10 +26,10 @@ use std::time::Duration;
 
 use tidemark_dpr::Time;
 use tidemark_dpr::probe::{planted, reached};
-use tidemark_proto::{DisputeNote, Revision, Term};
+use tidemark_proto::{Announced, DisputeNote, Revision, Term};
 
 use super::disputes::shown_by;
-use super::record::Record;
+use super::record::{Record, commit_ahead};
 use super::store::log_store_written_again;
 use super::witnesses::ENOUGH_WITNESSES;
 use super::{Contents, CoordinatorConfig, CoordinatorStore, StoreReply, StoreRequest};
@@ -475,9 +475,15 @@ fn check_replacing(store: &Contents, memory: &Contents) -> Result<(), DisputeNot
         return Err(note);
     };
     let shown = shown_by(&found, store);
+    // The record in memory may lag behind the leader's own commits, as the real store's does.
+    let is_own = |it: &Announced| {
+        commit_ahead(memory).is_some_and(|Announced { point, .. }| {
+            it.point.era == point.era && it.point.progress <= point.progress
+        })
+    };
     if found.view.cluster != own.view.cluster {
         return Err(note);
-    } else if shown.iter().any(|(_, it)| own.lacks(it)) {
+    } else if shown.iter().any(|(_, it)| own.lacks(it) && !is_own(it)) {
         // A successor's record only continues this history.
         let has_parted = own.marking.announced.is_some_and(|it| found.lacks(&it));
         let is_successors = found.marking.edition().refutes(&own.marking.edition()) && !has_parted;
