@@ -8,4 +8,4 @@
   Counting only a token from the future as old was rejected, since a step of 2 s after 2.5 s leaves the token in the past. So was judging by the token's time, which a step of hours makes ambiguous for hours.
 - **Cost.** After a step, a token from before it may wait for its commit.
 - **What it leaves.** A process that began after the step has not seen it. That token has moved between gateways, where the promise assumes that clocks agree.
-- **Test.** `a_token_from_before_the_wall_clock_was_set_back_is_no_younger_than_it_is`.
+- **Test.** `a_token_from_before_the_wall_clock_was_set_back_is_no_younger_than_it_is`. On real processes, the case of E602.

@@ -109,8 +109,10 @@ func TestOnlyAnIdempotentCommandIsSentAgain(t *testing.T) {
 	_, err = client.Do(background, "LPOP", "counter")
 	expect(t, HasCode(err, "WRONGTYPE"), true)
 	for _, do := range []func(context.Context, ...any) (any, error){client.Do, client.DoIdempotent} {
-		_, err = do(background, "EVAL", "return {err = ' odd'}", 1, "n")
-		errorOf[*CommandError](t, err)
+		for _, script := range []string{"return {err = ' odd'}", "return {err = ''}"} {
+			_, err = do(background, "EVAL", script, 1, "n")
+			errorOf[*CommandError](t, err)
+		}
 	}
 }
 

@@ -136,7 +136,7 @@ fn a_client_goes_directly_if_its_entry_cannot_reach_the_owner() {
 #[test]
 fn an_entry_that_wakes_without_its_lease_has_no_late_write_run_and_later_serves_again() {
     for seed in 0..3 {
-        let (ended, _) = probe::observe(None, || {
+        let (ended, reached) = probe::observe(None, || {
             let mut story = Story::new(seed);
             allow_rollbacks(&mut story.world);
             story.world.env.late_starts.is_on = true;
@@ -150,5 +150,6 @@ fn an_entry_that_wakes_without_its_lease_has_no_late_write_run_and_later_serves_
             story.end(5000)
         });
         ended.unwrap();
+        assert!(reached.contains_key("worker: refuses a late attempt"), "seed {seed}");
     }
 }
