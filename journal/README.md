@@ -1205,6 +1205,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A800 | [A pay-back overflows after a rollback reopens its chain](bug-A800-a-pay-back-overflows-after-a-rollback.md) |
 | A810 | [A cancelled blocking pop takes a job, once an asyncio process has forked](bug-A810-a-cancelled-pop-takes-a-job-after-a-fork.md) |
 | A880 | [A job that nobody was given is lost if its pop's gateway and its shard fail together](bug-A880-a-job-is-lost-with-its-gateway-and-its-shard.md) |
+| A913 | [A Go write that was given up runs late, while other callers take their replies](bug-A913-a-go-write-that-was-given-up-runs-while-others-take-replies.md) |
 | A920 | [`promote` closes a serving cluster unasked when one reply of the store is late](bug-A920-promote-takes-a-late-reply-for-silence.md) |
 | B382 | [A running coordinator commits what an old disk lacks](bug-B382-a-running-coordinator-commits-what-an-old-disk-lacks.md) |
 | E380 | [A pipeline times out while its writes wait for a copy](bug-E380-a-paced-command-times-out-after-the-faults.md) |
@@ -1320,3 +1321,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E840 | [A claimant that lost a race for the store waits, though nobody leads](bug-E840-a-claimant-that-lost-a-race-waits-though-nobody-leads.md) |
 | E860 | [A shard that moves just as its node comes back leaves a gap in the archive](bug-E860-a-move-just-after-a-restart-leaves-a-gap.md) |
 | E900 | [A durable blocking pop cannot take a large job](bug-E900-a-durable-pop-cannot-take-a-large-job.md) |
+| E911 | [One Go caller's deadline leaves other callers' writes in doubt for good](bug-E911-one-go-callers-deadline-leaves-others-in-doubt.md) |
