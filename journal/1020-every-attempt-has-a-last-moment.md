@@ -18,7 +18,7 @@ A request has a required field, `start_by`, and the shard checks it just after t
 | Does a refusal bind other attempts? | The design that was reviewed recorded each in its slot, so that a batch could be repacked without a client that had left | No. A batch is one connection's, so none is repacked, and a late attempt is sent again under its ticket. Only a cancelled order is recorded, since a session must then be told that it did not run |
 | Who renews an attempt? | The gateway, through a completion. Or the core, from a table of clients | The core. Lanes, sweeps, fetches and repeats then need only name their client |
 | A large value on a slow link | Judging a frame by when it begins to arrive would leave A623 as it was. A longer limit for a second attempt sends the value twice, and has no bound | The worker keeps a late request of 16 KiB or more for 5 s, and the next attempt is only its head |
-| A standing queue of over a lease | Every attempt is late, whatever its size | The questions time the way. Two slow answers in a row lengthen the margin by the shorter. One pause can hold up only one |
+| A standing queue of over a lease | Every attempt is late, whatever its size | The questions time the way. Two slow answers in a row lengthen the margin by the shorter. One pause can hold up only one. That was too slow, and small requests are kept too: see [D910](bug-D910-a-queue-of-over-a-lease-makes-writes-time-out.md) |
 | A socket that is never empty | Seeing such a client only by its replies would starve every connection that queues for its share in a flood | It counts as there until a hang-up shows, which is then dated back to its last reply or empty socket. The contract names this limit |
 | A token's order that is too old to retry | Judging it by its token's date, which may be an hour older. Or `SESSION ABORT`, a retry that begins nothing, which was built, and is in this entry's first commit | The library calls the doubt final (B629). That ends a session, but only after half of an order's seconds in doubt, and needs no new command |
 | The least `seconds` | Any would be safe if callers stopped within half | 8, so that half outlasts a timeout and a lease, and no ordinary wait refuses an order |

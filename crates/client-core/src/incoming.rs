@@ -83,6 +83,9 @@ impl<T> Core<T> {
             if let Some(reply) = unread.next_reply() {
                 self.prefetch_next(&mut ahead);
                 let body_onward = &from[from.len() - unread.0.len() - reply.body.len()..];
+                if replies == 0 {
+                    self.peers.clock(peer).note_replies(now, link);
+                }
                 self.handle_reply(now, link, reply, body_onward);
                 replies += 1;
             } else if let Some(news) = Mirrored::take(&mut unread) {

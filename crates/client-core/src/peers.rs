@@ -214,7 +214,8 @@ impl Peers {
         let Peer { clock, link, .. } = self.peer(id);
         clock.note_answer(now, reading);
         // On a way that is always slow, only requests keep the questions going.
-        if let Some(link) = link.filter(|_| clock.is_trip_unconfirmed() && clock.poll_question(now))
+        if let Some(link) =
+            link.filter(|&it| clock.is_trip_unconfirmed() && clock.poll_question(now, it))
         {
             links.send(link, &ClientToWorker::ReadClock);
         }

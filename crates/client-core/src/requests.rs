@@ -207,7 +207,7 @@ impl<T> Core<T> {
         let route = lane.route.expect("the lane admitted it");
         let link = self.peers.link(now, route.peer, &mut self.links);
         let clock = self.peers.clock(route.peer);
-        if clock.poll_question(now) {
+        if clock.poll_question(now, link) {
             self.links.send(link, &ClientToWorker::ReadClock);
         }
         let start_by = match run.is_cancelled {

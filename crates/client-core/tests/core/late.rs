@@ -67,3 +67,27 @@ fn an_order_in_doubt_past_half_its_seconds_is_called_not_run_only_once_its_home_
     script.answer(last, Outcome::Cancelled);
     assert_eq!(script.failure(), Failure::NotRun);
 }
+
+/// Has a request answered after each silence while the first question waits, and returns what the last repeat's margin gains.
+fn margin_after(silences_ms: &[u64]) -> Duration {
+    let mut script = Script::new();
+    silences_ms.iter().for_each(|_| script.start(1, Mode::Native, None));
+    let mut reading = READING;
+    for (sent, &ms) in script.sent().into_iter().zip(silences_ms) {
+        script.pass(ms);
+        reading = reading + Duration::from_secs(10);
+        script.answer(sent, Outcome::Late { now: reading, is_kept: false });
+    }
+    let start_by = script.sent().last().unwrap().request.start_by;
+    let mut margins = (0..5000).map(Duration::from_millis);
+    let margin = margins.find(|&it| start_by == StartBy::at(reading + it)).unwrap();
+    margin - script.view.settings.grace()
+}
+
+#[test]
+fn a_queue_that_moves_lengthens_the_margin_at_once_and_a_pause_or_its_backlog_does_not() {
+    assert_eq!(margin_after(&[90; 10]), Duration::from_millis(900));
+    assert_eq!(margin_after(&[90, 200, 90]), Duration::from_millis(180));
+    assert_eq!(margin_after(&[10, 300, 10]), Duration::ZERO);
+    assert_eq!(margin_after(&[10, 900, 90, 90, 90]), Duration::ZERO);
+}

@@ -1,25 +1,29 @@
-//! The commands of large requests that came too late, kept for their next attempt.
+//! The commands of requests that came too late, kept for their next attempt.
 //!
 //! A large value may take longer to cross a slow link than an attempt has to start, and so would every repeat.
-//! So its sender need repeat only the head, with a new limit. What is not kept is simply sent again.
+//! Smaller ones would lengthen the queue that made them late.
+//! So a sender need repeat only the head, with a new limit. What is not kept is simply sent again.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_dpr::{ShardId, Time};
 use tidemark_proto::{Link, MAX_REQUEST_BYTES, Request};
 
-const MIN_BYTES: usize = 16 << 10;
+/// A shorter request is not much longer than its head.
+const MIN_BYTES: usize = 128;
 const MAX_BYTES: usize = MAX_REQUEST_BYTES;
 const LIFETIME: Duration = Duration::from_secs(5);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
 /// A serial names one request of its client to its shard.
 type Id = (Link, ShardId, u64);
 
 #[derive(Default)]
 pub(crate) struct LateRequests {
-    /// Oldest first.
-    kept: VecDeque<(Id, Time, Box<[u8]>)>,
+    /// With when each expires.
+    kept: BTreeMap<Id, (Time, Box<[u8]>)>,
+    sweep_at: Time,
     bytes: usize,
 }
 
@@ -32,7 +36,8 @@ impl LateRequests {
         let fits = commands.len() >= MIN_BYTES && self.bytes + commands.len() <= MAX_BYTES;
         if fits {
             self.bytes += commands.len();
-            self.kept.push_back(((link, shard, serial), now + LIFETIME, commands.into()));
+            let old = self.kept.insert((link, shard, serial), (now + LIFETIME, commands.into()));
+            self.bytes -= old.map_or(0, |it| it.1.len());
         }
         fits
     }
@@ -40,8 +45,8 @@ impl LateRequests {
     /// The whole frame for an attempt that came without its commands.
     #[cold]
     pub fn restore(&mut self, link: Link, head: Request) -> Option<Vec<u8>> {
-        let place = self.kept.iter().position(|it| it.0 == (link, head.shard, head.serial))?;
-        let ((_, _, commands), mut frame) = (self.kept.remove(place)?, Vec::new());
+        let (_, commands) = self.kept.remove(&(link, head.shard, head.serial))?;
+        let mut frame = Vec::new();
         self.bytes -= commands.len();
         Request { commands: &commands, ..head }.encode(&mut frame);
         Some(frame)
@@ -49,9 +54,10 @@ impl LateRequests {
 
     #[inline]
     pub fn expire(&mut self, now: Time) {
-        while let Some((_, _, commands)) = self.kept.front().filter(|it| it.1 <= now) {
-            self.bytes -= commands.len();
-            self.kept.pop_front();
+        if !self.kept.is_empty() && self.sweep_at <= now {
+            self.sweep_at = now + SWEEP_EVERY;
+            self.kept.retain(|_, it| now < it.0);
+            self.bytes = self.kept.values().map(|it| it.1.len()).sum();
         }
     }
 }

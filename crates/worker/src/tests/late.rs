@@ -73,14 +73,18 @@ fn a_cancelled_order_never_begins_though_an_earlier_attempt_is_still_in_time() {
 }
 
 #[test]
-fn a_large_write_that_was_late_need_not_cross_the_link_again() {
+fn a_write_that_was_late_need_not_cross_the_link_again() {
+    [200, 20_000].into_iter().for_each(repeat_only_the_head);
+}
+
+fn repeat_only_the_head(bytes: usize) {
     let mut rig = Rig::serving(usize::MAX);
-    let whole = rig.request(1, &format!("append a {}", "x".repeat(20_000)));
+    let whole = rig.request(1, &format!("append a {}", "x".repeat(bytes)));
     let head = edited(&whole, |it| it.commands = &[]);
     let mut send = |frame, start_by| send(&mut rig, at(0, 0), frame, start_by);
     assert!(matches!(send(&head, StartBy::JUDGED).0, Outcome::Late { is_kept: false, .. }));
     for frame in [&whole, &head] {
         assert!(matches!(send(frame, StartBy::PASSED).0, Outcome::Late { is_kept: true, .. }));
     }
-    assert_eq!(Reply::decode(&send(&head, StartBy::JUDGED).1).unwrap().0, Reply::Int(20_000));
+    assert_eq!(Reply::decode(&send(&head, StartBy::JUDGED).1).unwrap().0, Reply::Int(bytes as i64));
 }
