@@ -216,6 +216,18 @@ impl Gateway {
         self.slot(id).connection.arrivals.note_emptied();
     }
 
+    /// Some was left. Now and then it asks for the `most` that can be.
+    #[inline]
+    pub fn handle_input_left(&mut self, id: ConnectionId, most: impl FnOnce() -> Option<u64>) {
+        let slot = self.slots[id.0].as_mut().expect("the driver names only what it has accepted");
+        let arrivals = &mut slot.connection.arrivals;
+        if arrivals.wants_count(&self.gaps)
+            && let Some(unread) = most()
+        {
+            arrivals.note_count(unread, &self.gaps);
+        }
+    }
+
     /// The first `count` of the [`unsent`](Self::unsent) bytes are on their way.
     #[inline]
     pub fn handle_sent(&mut self, id: ConnectionId, count: usize) {

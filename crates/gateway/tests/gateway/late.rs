@@ -79,3 +79,21 @@ fn an_order_is_as_old_as_its_bytes_whatever_it_has_waited_for() {
         assert_eq!(is_sent_again_if_late(&mut rig), wait_ms < 4000, "{head}");
     }
 }
+
+#[test]
+fn an_order_in_a_socket_that_is_never_empty_is_dated_by_counts_until_its_reading_stalls() {
+    // The socket's count, the time between two reads, and whether an order that follows for 5 s is still fresh.
+    for (unread, every_ms, is_fresh) in [(10, 250, true), (1000, 250, false), (0, 1250, false)] {
+        let mut rig = rig();
+        let id = rig.connect_to(Port::Fast);
+        for _ in 0..5000 / every_ms {
+            rig.gateway.handle_some_input(id, b"PING\n");
+            rig.gateway.handle_input_left(id, || Some(unread));
+            pass_in_touch(&mut rig, every_ms);
+            rig.hear(id);
+        }
+        rig.send(id, "CHAIN ONCE order 8 2 INCR a");
+        assert_eq!(rig.requests(), [["chain"]]);
+        assert_eq!(is_sent_again_if_late(&mut rig), is_fresh, "{unread} {every_ms}");
+    }
+}
