@@ -1207,6 +1207,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A880 | [A job that nobody was given is lost if its pop's gateway and its shard fail together](bug-A880-a-job-is-lost-with-its-gateway-and-its-shard.md) |
 | A913 | [A Go write that was given up runs late, while other callers take their replies](bug-A913-a-go-write-that-was-given-up-runs-while-others-take-replies.md) |
 | A920 | [`promote` closes a serving cluster unasked when one reply of the store is late](bug-A920-promote-takes-a-late-reply-for-silence.md) |
+| A937 | [Under uvloop a cancelled pop takes a job, and a call whose connection breaks hangs](bug-A937-under-uvloop-a-cancelled-pop-takes-a-job.md) |
 | B382 | [A running coordinator commits what an old disk lacks](bug-B382-a-running-coordinator-commits-what-an-old-disk-lacks.md) |
 | E380 | [A pipeline times out while its writes wait for a copy](bug-E380-a-paced-command-times-out-after-the-faults.md) |
 | B189 | [The page gives false figures in an outage](bug-B189-the-page-in-an-outage.md) |

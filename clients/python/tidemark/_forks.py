@@ -26,6 +26,11 @@ def keep_from_children(owner: object, its_socket: Any) -> None:
     _sockets[owner] = its_socket
 
 
+def forget(owner: object) -> None:
+    """Under uvloop a closed socket may still give its number, which by then is another file's."""
+    _sockets.pop(owner, None)
+
+
 def _note_fork() -> None:
     global _count
     _count += 1

@@ -2,6 +2,8 @@
 
 A connection's own tasks do all of its writing and reading. A caller only queues a request and
 awaits a future, so cancelling it can neither leave half a request nor shift the replies.
+
+Times are not the loop's, since uvloop's clock stands still while a task computes.
 """
 
 import asyncio
@@ -13,6 +15,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from time import monotonic
 from typing import Any
 
 import redis
@@ -68,7 +71,7 @@ class Pipeline:
         self.task = self._loop.create_task(self._run())
 
     def waited_s(self) -> float:
-        return self._loop.time() - self._owed[0][0] if self._owed else 0.0
+        return monotonic() - self._owed[0][0] if self._owed else 0.0
 
     def is_idle(self) -> bool:
         return self.is_open and not self._owed
@@ -80,7 +83,7 @@ class Pipeline:
         if blocks_s:
             result.add_done_callback(self._end_if_cancelled)
         self._queued_bytes += len(packed)
-        self._owed.append((self._loop.time(), self._queued_bytes, result))
+        self._owed.append((monotonic(), self._queued_bytes, result))
         self._unsent.append(request)
         self._has_unsent.set()
         if self._timer is None:
@@ -91,7 +94,6 @@ class Pipeline:
         if not self.is_open:
             return
         self.is_open = False
-        self._hang_up()
         sent = len(self._owed) - len(self._unsent)
         for place, (_, _, result) in enumerate(self._owed):
             if not result.done():
@@ -100,12 +102,16 @@ class Pipeline:
         self._unsent.clear()
         if self.task is not asyncio.current_task(self._loop):
             self.task.cancel()
+        self._hang_up()
 
     def _hang_up(self) -> None:
         """Closing would tell the server nothing while another process has a copy of the socket."""
-        if self._socket is not None and self._pid == os.getpid():
-            with suppress(OSError):
-                self._socket.shutdown(socket.SHUT_RDWR)
+        its_socket, self._socket = self._socket, None
+        _forks.forget(self)
+        if its_socket is not None and self._pid == os.getpid():
+            # uvloop's stand-in for a socket refuses `shutdown`. Its duplicate is a real one.
+            with suppress(OSError), its_socket.dup() as duplicate:
+                duplicate.shutdown(socket.SHUT_RDWR)
 
     def _end_if_cancelled(self, result: asyncio.Future[Any]) -> None:
         """Otherwise the command would go on waiting, and take an element that nobody asks for."""
@@ -119,7 +125,7 @@ class Pipeline:
         self._timer = None
         if (since_s := self._silent_since_s()) is None:
             return
-        silent_s = self._loop.time() - since_s
+        silent_s = monotonic() - since_s
         left_s = self._timeout_s + self._blocks_s - silent_s
         if left_s <= 0:
             return self.fail(redis.TimeoutError(f"no reply within {self._timeout_s} s"))
@@ -150,7 +156,7 @@ class Pipeline:
             replies, stream = Replies(), self._connection._reader
             while self.is_open:
                 received = await stream.read(CHUNK_BYTES)
-                self._moved_s = self._loop.time()
+                self._moved_s = monotonic()
                 for reply in replies.read(received):
                     if len(self._owed) == len(self._unsent):
                         raise redis.ConnectionError(f"the server said, unasked: {reply}")
@@ -170,6 +176,8 @@ class Pipeline:
             forks, self._connection = _forks.count(), self._new_connection()
             await self._connection.connect()
             self._socket = self._connection._writer.get_extra_info("socket")
+            if self._socket is None:
+                raise redis.ConnectionError("the server has closed the connection")
             _forks.keep_from_children(self, self._socket)
             if forks == _forks.count() or not tries_left:
                 return
@@ -189,7 +197,7 @@ class Pipeline:
                         return
                     await self._connection.send_packed_command([batch[start : start + CHUNK_BYTES]])
                     if self._owed and self._owed[0][1] > written_bytes + start:
-                        self._moved_s = self._loop.time()
+                        self._moved_s = monotonic()
                 written_bytes += len(batch)
         except Exception as error:
             self.fail(error)
@@ -235,19 +243,18 @@ class Pipelines:
 
     def _look(self, server: Server) -> None:
         """Asks which shards are down, unless that has just been done."""
-        clock = asyncio.get_running_loop().time
 
         def note(answer: asyncio.Future[Any]) -> None:
             slots = answer.result() if isinstance(answer.result(), list) else []
-            self._outlooks[server] = clock(), [slot + at % 2 for at, slot in enumerate(slots)]
+            self._outlooks[server] = monotonic(), [slot + at % 2 for at, slot in enumerate(slots)]
 
-        if server not in self._outlooks or clock() >= self._outlooks[server][0] + SUSPECT_AFTER_S:
+        if server not in self._outlooks or monotonic() >= self._outlooks[server][0] + SUSPECT_AFTER_S:
             self._ping(server, NEEDS_CLUSTER).add_done_callback(note)
 
     def _is_for_down_shard(self, request: Request) -> bool:
         """Such a request waits out the cluster's timeout, and would hold up all behind it."""
         seen_s, bounds = self._outlooks.get(request.server, (0.0, []))
-        if not (bounds and request.command) or asyncio.get_running_loop().time() > seen_s + OUTLOOK_LASTS_S:
+        if not (bounds and request.command) or monotonic() > seen_s + OUTLOOK_LASTS_S:
             return False
         return any(bisect_right(bounds, slot_of(bytes(self._gateways.encode(key)))) % 2 for key in keys_of(request.command))
 
