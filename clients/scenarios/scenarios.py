@@ -206,8 +206,13 @@ class Scenarios(unittest.TestCase):
         self.assertGreater(abandoned, 0)
         self.assertEqual(self.cluster.get("n"), b"%d" % count)
 
+    def meet_worker_of(self, key: str):
+        """A native client's first write to a worker runs only at its second attempt, which a held reply would prevent."""
+        Session(self.driver, "bob").execute("DEL", key)
+
     def abandon_and_resolve(self, hold: str):
         ann = self.start()
+        self.meet_worker_of("points")
         with self.proxy.rule("points", **{hold: True}):
             with self.fails("abandoned"):
                 ann.abandon(300_000, "INCRBY", "points", 500)
@@ -244,6 +249,7 @@ class Scenarios(unittest.TestCase):
     @needs("queue")
     def test_a_final_doubt_that_was_never_taken_from_its_queue_is_told_by_resolve(self):
         ann = self.start()
+        self.meet_worker_of("counter")
         with self.proxy.rule("counter", hold_reply=True):
             self.driver.start("abandon", "ann", -1, "x" + b"INCR".hex(), "x" + b"counter".hex())
             until(lambda: self.cluster.get("counter"))
