@@ -226,6 +226,8 @@ fn a_restart_on_a_new_url_does_not_hide_the_mark_from_an_undo() {
 fn a_cluster_that_was_down_at_the_promotion_is_not_opened_by_another_url_or_by_none() {
     for has_url in [true, false] {
         let mut pair = Pair::start("--workers 1");
+        // A node remembers its archive by the time it has uploaded anything.
+        pair.old.connect().count(SHARDS);
         pair.old.stop();
         run(&pair.standby, "promote --yes").unwrap();
         let flag =
