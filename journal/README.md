@@ -1283,6 +1283,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D825 | [A bad disk under other shards keeps `restore --shards` from opening the cluster](bug-D825-a-full-disk-under-other-shards.md) |
 | D890 | [One dead shard holds up all of an asyncio or TypeScript service's calls](bug-D890-a-dead-shard-holds-up-asyncio-and-typescript.md) |
 | D901 | [Durable consumers cannot work off a queue on a tight disk](bug-D901-durable-pops-jam-on-a-tight-disk.md) |
+| D910 | [A queue of over a lease makes a third of all writes time out](bug-D910-a-queue-of-over-a-lease-makes-writes-time-out.md) |
 | D921 | [With a distant store, every clean stop takes ten seconds and exits with 1](bug-D921-a-clean-stop-never-catches-up-with-a-distant-store.md) |
 | E570 | [After a rollback, a sound copy can be called damaged](bug-E570-sound-copy-called-damaged.md) |
 | E500 | [A run of short pauses gives `CLUSTERDOWN` too soon](bug-E500-short-pauses-add-up-to-clusterdown.md) |
@@ -1323,3 +1324,4 @@ out of service, and E breaks another promise. Those that are still open are also
 | E860 | [A shard that moves just as its node comes back leaves a gap in the archive](bug-E860-a-move-just-after-a-restart-leaves-a-gap.md) |
 | E900 | [A durable blocking pop cannot take a large job](bug-E900-a-durable-pop-cannot-take-a-large-job.md) |
 | E911 | [One Go caller's deadline leaves other callers' writes in doubt for good](bug-E911-one-go-callers-deadline-leaves-others-in-doubt.md) |
+| E912 | [A fresh order is too old in a socket that is never empty](bug-E912-a-fresh-order-is-too-old-in-a-socket-that-is-never-empty.md) |
