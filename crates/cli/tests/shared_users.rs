@@ -110,6 +110,48 @@ fn an_edit_names_a_node_that_has_not_taken_it_and_reaches_that_later() {
 }
 
 #[test]
+fn a_removal_at_a_node_that_has_missed_an_edit_is_not_undone_by_that() {
+    let (fleet, mut nodes) = fleet_of_three("");
+    nodes[2].stop();
+    edit(&fleet, 0, "SETUSER leaver -lpush");
+    // The ledgers are saved a moment later.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    nodes[..2].iter_mut().for_each(|it| _ = it.stop());
+    nodes[2] = spawn(&fleet, 2);
+    edit(&fleet, 2, "DELUSER leaver");
+    (0..2).for_each(|node| nodes[node] = spawn(&fleet, node as u16));
+    fleet.wait_until_healthy();
+    assert!((0..3).all(|node| !admits(&fleet, node, "leaver p")));
+}
+
+#[test]
+fn a_node_that_has_missed_a_removal_closes_its_connections_though_the_name_is_in_use_again() {
+    let (fleet, nodes) = fleet_of_three("");
+    let mut thief = Lines::logged_in(&fleet, 2, "leaver p");
+    signal(nodes[2].pid(), Signal::STOP);
+    let mut admin = Lines::logged_in(&fleet, 0, PASSWORD);
+    admin.call("ACL DELUSER leaver");
+    admin.call("ACL SETUSER leaver on >fresh ~* +@all");
+    signal(nodes[2].pid(), Signal::CONT);
+    eventually("it to catch up", || admits(&fleet, 2, "leaver fresh"));
+    assert_eq!(thief.read(), "");
+}
+
+#[test]
+fn an_edit_waits_for_a_node_that_has_joined_before_the_config_here_has_it() {
+    let (fleet, nodes) = fleet_of_three("");
+    let config = fleet.0.scratch().join("0.toml");
+    let text = fs::read_to_string(&config).unwrap();
+    fs::write(&config, &text[..text.rfind("[[node").unwrap()]).unwrap();
+    edit(&fleet, 0, "SETUSER game on");
+    edit(&fleet, 2, "SETUSER game >new");
+    signal(nodes[2].pid(), Signal::STOP);
+    let reply = Lines::logged_in(&fleet, 0, PASSWORD).call("ACL DELUSER leaver");
+    signal(nodes[2].pid(), Signal::CONT);
+    assert!(reply.contains("node 2 ("), "{reply}");
+}
+
+#[test]
 fn edits_of_one_user_at_several_nodes_at_once_are_all_kept() {
     let (fleet, _nodes) = fleet_of_three("");
     std::thread::scope(|scope| {

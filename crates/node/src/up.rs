@@ -242,10 +242,14 @@ fn check_users_of_copy(
 }
 
 /// A file in `dir` is remembered by its place there, so that a copy of `dir` uses its own.
+/// Links below `dir` stay unresolved, since they may be switched to new files.
 fn relative_to(dir: &Path, file: &Path) -> Option<PathBuf> {
-    let parent = file.parent()?.canonicalize().ok()?;
-    let inside = parent.strip_prefix(dir.canonicalize().ok()?).ok()?;
-    Some(Path::new(".").join(inside).join(file.file_name()?))
+    let dir = dir.canonicalize().ok()?;
+    let is_dir = |path: &&Path| path.canonicalize().is_ok_and(|it| it == dir);
+    let places =
+        file.ancestors().skip(1).filter(is_dir).filter_map(|it| file.strip_prefix(it).ok());
+    let inside = places.take_while(|place| place.iter().all(|part| part != "..")).last()?;
+    Some(Path::new(".").join(inside))
 }
 
 fn plan(options: &UpOptions, dir: &Path) -> Result<Config, NodeError> {
@@ -408,4 +412,22 @@ pub(super) fn save(path: &Path, text: &str, mode: u32) -> Result<(), NodeError> 
         File::open(path.parent().unwrap_or(path))?.sync_all()
     };
     write().map_err(NodeError::file("write", path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_in_the_directory_is_remembered_through_its_links() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (dir, alias) = (scratch.path().join("dir"), scratch.path().join("alias"));
+        fs::create_dir_all(dir.join("v1")).unwrap();
+        std::os::unix::fs::symlink("v1", dir.join("now")).unwrap();
+        std::os::unix::fs::symlink("dir", &alias).unwrap();
+        for top in [&dir, &alias, &dir.join("../dir")] {
+            assert_eq!(relative_to(&dir, &top.join("now/password")), Some("./now/password".into()));
+        }
+        assert_eq!(relative_to(&dir, &dir.join("../password")), None);
+    }
 }

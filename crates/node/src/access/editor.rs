@@ -29,11 +29,10 @@ const TAKE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A disk that hangs must not gather the other nodes' requests.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const SAVE_EVERY: Duration = Duration::from_millis(100);
-/// An edit is made again if another, at another node, has won over it.
-const MAX_ATTEMPTS: usize = 8;
 const MAX_NAMED_NODES: usize = 32;
 
 pub(super) struct Editor {
+    node: NodeId,
     file: UsersFile,
     publisher: Publisher,
     peers: Peers,
@@ -57,7 +56,7 @@ impl Editor {
             ledger_path.as_ref().and_then(|it| serde_json::from_slice(&fs::read(it).ok()?).ok());
         let (peers, ledger) =
             (Peers::new(cluster.clone(), node), Mutex::new(saved.unwrap_or_default()));
-        Editor { file, publisher, peers, ledger, ledger_path }
+        Editor { node, file, publisher, peers, ledger, ledger_path }
     }
 
     pub fn follow_file(&self) {
@@ -110,38 +109,35 @@ impl Editor {
     }
 
     fn edit_everywhere(&self, edit: &Edit) -> Edited {
-        let (mut made, deleted) = self.edit_here(edit)?;
+        let (made, deleted) = self.edit_here(edit)?;
         self.peers.refresh();
-        for _ in 0..MAX_ATTEMPTS {
-            let mut behind = Vec::new();
-            for (node, answer) in self.peers.ask(&self.peers.nodes(), Method::POST) {
-                match answer {
-                    Answer::Offer(offer) if !offer.shows(&made) => {
-                        self.take(&offer)?;
+        let mut behind = Vec::new();
+        for (node, answer) in self.peers.ask(&self.peers.nodes(), Method::POST) {
+            match answer {
+                Answer::Offer(offer) => {
+                    // It may have merged the change with one that this node has missed. If that cannot be
+                    // taken now, it is asked for again.
+                    _ = self.take(&offer);
+                    if !offer.shows(&made) {
                         behind.push((node, "its file has been changed meanwhile".to_owned()));
                     }
-                    Answer::Offer(_) | Answer::Stopped => {}
-                    Answer::Failed(why) => behind.push((node, why)),
                 }
+                Answer::Stopped => {}
+                Answer::Failed(why) => behind.push((node, why)),
             }
-            if !self.ledger()?.overrules(&made) {
-                return if behind.is_empty() { Ok(deleted) } else { Err(not_everywhere(&behind)) };
-            }
-            (made, _) = self.edit_here(edit)?;
         }
-        Err("other nodes keep changing this user; see ACL LIST, and send it again".into())
+        if behind.is_empty() { Ok(deleted) } else { Err(not_everywhere(&behind)) }
     }
 
     fn edit_here(&self, edit: &Edit) -> Result<(Ledger, usize), String> {
         let mut ledger = self.ledger()?;
-        let (lines, deleted) = self.file.rewrite(|old| {
+        let (file, deleted, now) = self.file.rewrite(&[], |old| {
             let (text, deleted) = edit.apply(old)?;
             let file = UserFile::parse(&text)?;
-            let lines = Vec::from_iter(edit.names().iter().map(|it| (it.clone(), file.line(it))));
-            Ok((text, (lines, deleted)))
+            // Under the file's lock, so that nodes which share it agree on the order.
+            Ok((text, (file, deleted, UNIX_EPOCH.elapsed().unwrap_or_default())))
         })?;
-        let made = ledger.record(lines, UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64);
-        Ok((made, deleted))
+        Ok((ledger.record(edit, &file, self.node, now.as_nanos() as u64), deleted))
     }
 
     fn take(&self, offer: &Ledger) -> Result<(), String> {
@@ -150,14 +146,15 @@ impl Editor {
         if news.is_empty() {
             return Ok(());
         }
-        self.file.rewrite(|old| {
+        let news = self.file.rewrite(&ledger.deleted_in(&news), |old| {
             let (file, mut text) = (UserFile::parse(old)?, old.to_owned());
+            let news = ledger.merge(news, &file);
             for (name, change) in news.changes() {
                 if change.is_in_force && change.line != file.line(name) {
                     (text, _) = Edit::to_line(name, change.line.as_deref()).apply(&text)?;
                 }
             }
-            Ok((text, ()))
+            Ok((text, news))
         })?;
         ledger.take(news);
         Ok(())

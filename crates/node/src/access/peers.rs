@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
@@ -25,6 +25,10 @@ use crate::{Cluster, Machine, Role};
 
 /// The header with the asker's id and address.
 const ASKER: &str = "tidemark-asker";
+/// The header that shows that a node wrote that one, and not just anyone who may read metrics.
+const PROOF: &str = "tidemark-proof";
+/// A node that the config lacks counts for this long after it has last asked.
+const UNLISTED_TIMEOUT: Duration = Duration::from_secs(600);
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// It leaves time to answer the command, within a gateway's usual timeout.
 const TAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -43,11 +47,13 @@ pub struct Peers {
     node: NodeId,
     /// The other nodes, as the config's file last had them. `None` for one whose name did not resolve.
     others: Mutex<BTreeMap<NodeId, Option<Machine>>>,
+    /// Nodes that have joined before the config's file has them, and when each last asked.
+    unlisted: Mutex<BTreeMap<NodeId, (SocketAddr, Instant)>>,
 }
 
 impl Peers {
     pub fn new(own: Arc<Cluster>, node: NodeId) -> Peers {
-        Peers { others: others_in(&own, node).into(), own, node }
+        Peers { others: others_in(&own, node).into(), unlisted: Mutex::default(), own, node }
     }
 
     /// Nodes are added and removed with no restart of the others.
@@ -58,7 +64,10 @@ impl Peers {
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
-        self.others.lock().expect("nobody panics with it").keys().copied().collect()
+        let others = self.others.lock().expect("nobody panics with it");
+        let mut unlisted = self.unlisted.lock().expect("nobody panics with it");
+        unlisted.retain(|id, (_, at)| !others.contains_key(id) && at.elapsed() < UNLISTED_TIMEOUT);
+        others.keys().chain(unlisted.keys()).copied().collect()
     }
 
     fn machine(&self, node: NodeId) -> Option<Machine> {
@@ -67,8 +76,9 @@ impl Peers {
 
     /// Refuses a copy of a node, whose config may still name the original's neighbours.
     pub fn asker_of(&self, request: &Request<()>) -> Result<NodeId, String> {
+        let header = |name: &str| request.headers().get(name)?.to_str().ok();
         let parse = || {
-            let (node, address) = request.headers().get(ASKER)?.to_str().ok()?.split_once(' ')?;
+            let (node, address) = header(ASKER)?.split_once(' ')?;
             Some((NodeId(node.parse().ok()?), address.parse::<SocketAddr>().ok()?))
         };
         let (node, address) = parse().ok_or("only another node may ask for this")?;
@@ -76,10 +86,21 @@ impl Peers {
         if listed() != Some(address) {
             self.refresh();
         }
-        match node != self.node && listed().is_none_or(|it| it == address) {
-            true => Ok(node),
-            false => Err(format!("its config has node {node} at another address")),
+        if node == self.node || listed().is_some_and(|it| it != address) {
+            return Err(format!("its config has node {node} at another address"));
         }
+        let proof = header(PROOF).and_then(|it| blake3::Hash::from_hex(it).ok());
+        let is_listed = self.others.lock().expect("nobody panics with it").contains_key(&node);
+        if !is_listed && proof == Some(self.proof(node, address)) {
+            let mut unlisted = self.unlisted.lock().expect("nobody panics with it");
+            unlisted.insert(node, (address, Instant::now()));
+        }
+        Ok(node)
+    }
+
+    fn proof(&self, node: NodeId, address: SocketAddr) -> blake3::Hash {
+        let claim = format!("{} {node} {address}", self.own.config.name);
+        blake3::keyed_hash(&self.own.derived_key("tidemark users asker"), claim.as_bytes())
     }
 
     /// With `POST`, each first takes this node's changes.
@@ -117,19 +138,24 @@ impl Peers {
         room: Arc<Semaphore>,
     ) -> impl Future<Output = io::Result<Option<Bytes>>> + use<> {
         let (own, machine) = (&self.own.machines[&self.node], self.machine(node));
+        let unlisted = self.unlisted.lock().expect("nobody panics with it").get(&node).copied();
+        let listed = machine.as_ref().map(|it| it.address(Role::Supervisor));
+        let address = listed.or(unlisted.map(|(address, _)| address));
         let limit = if method == Method::POST { TAKE_TIMEOUT } else { READ_TIMEOUT };
         let request = (Request::builder().method(method).uri("/users"))
             .header(ASKER, format!("{} {}", self.node, own.address(Role::Supervisor)))
+            .header(PROOF, self.proof(self.node, own.address(Role::Supervisor)).to_string())
             .header(header::AUTHORIZATION, format!("Bearer {}", self.own.metrics_token()));
         let source_ip = own.source_ip();
         let is_refusal = |error: &io::Error| error.kind() == ErrorKind::ConnectionRefused;
         let exchange = async move {
-            let machine = machine.ok_or(io::Error::other("its address is not known here"))?;
-            let url = format!("http://{}", machine.address(Role::Supervisor));
+            let address = address.ok_or(io::Error::other("its address is not known here"))?;
+            let url = format!("http://{address}");
             let mut endpoint =
                 Endpoint::new(url.parse().map_err(io::Error::other)?, source_ip, None);
             match endpoint.send(request.body("".into()).map_err(io::Error::other)?).await {
                 Err(error) if is_refusal(&error) => {
+                    let Some(machine) = machine else { return Ok(None) };
                     let gateway = endpoint.dial(machine.address(Role::Gateway)).await;
                     if gateway.is_err_and(|it| is_refusal(&it)) { Ok(None) } else { Err(error) }
                 }

@@ -45,7 +45,7 @@ impl UsersFile {
             readings: Readings::after(String::new()).into(),
         };
         let text = file.read().map_err(NodeError::Invalid)?;
-        file.publish(&text).map_err(NodeError::Invalid)?;
+        file.publish(&text, &[]).map_err(NodeError::Invalid)?;
         *file.readings() = Readings::after(text);
         Ok(Some(file))
     }
@@ -56,13 +56,15 @@ impl UsersFile {
             thread::sleep(gap);
             let mut readings = self.readings();
             readings.add(self.read());
-            readings.offer(&self.publisher, Kind::Users, |text| self.publish(text));
+            readings.offer(&self.publisher, Kind::Users, |text| self.publish(text, &[]));
         }
     }
 
     /// Saves and publishes what `change` makes of the file's text, if a node could start with that.
+    /// The connections of `deleted` close, even if the text has new users with their names.
     pub fn rewrite<T>(
         &self,
+        deleted: &[String],
         change: impl FnOnce(&str) -> Result<(String, T), String>,
     ) -> Result<T, String> {
         let mut readings = self.readings();
@@ -75,7 +77,7 @@ impl UsersFile {
         if text != old {
             up::save(&path, &text, 0o600).map_err(|error| error.to_string())?;
         }
-        self.publish(&text)?;
+        self.publish(&text, deleted)?;
         *readings = Readings::after(text);
         Ok(result)
     }
@@ -100,9 +102,10 @@ impl UsersFile {
         UserFile::parse(text)?.check_against(&self.publisher.credentials().passwords)
     }
 
-    fn publish(&self, text: &str) -> Result<(), String> {
+    fn publish(&self, text: &str, deleted: &[String]) -> Result<(), String> {
         let file = UserFile::parse(text)?;
         self.publisher.publish(|it| {
+            deleted.iter().for_each(|name| _ = it.users_since.remove(name));
             let since = |name| it.users_since.get(name).copied().unwrap_or(it.revision);
             it.users_since = file.names().map(|name| (name.to_owned(), since(name))).collect();
             it.lines =
