@@ -114,9 +114,7 @@ fn a_removal_at_a_node_that_has_missed_an_edit_is_not_undone_by_that() {
     let (fleet, mut nodes) = fleet_of_three("");
     nodes[2].stop();
     edit(&fleet, 0, "SETUSER leaver -lpush");
-    // The ledgers are saved a moment later.
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    nodes[..2].iter_mut().for_each(|it| _ = it.stop());
+    nodes[..2].iter_mut().for_each(Running::stop);
     nodes[2] = spawn(&fleet, 2);
     edit(&fleet, 2, "DELUSER leaver");
     (0..2).for_each(|node| nodes[node] = spawn(&fleet, node as u16));
@@ -149,6 +147,43 @@ fn an_edit_waits_for_a_node_that_has_joined_before_the_config_here_has_it() {
     let reply = Lines::logged_in(&fleet, 0, PASSWORD).call("ACL DELUSER leaver");
     signal(nodes[2].pid(), Signal::CONT);
     assert!(reply.contains("node 2 ("), "{reply}");
+}
+
+#[test]
+fn an_edit_names_a_stopped_node_until_it_is_saved_for_that() {
+    let (fleet, mut nodes) = fleet_of_three("");
+    nodes[2].stop();
+    let ledger = fleet.0.scratch().join("data/run/node-0.users");
+    fs::create_dir(&ledger).unwrap();
+    let reply = Lines::logged_in(&fleet, 0, PASSWORD).call("ACL DELUSER leaver");
+    assert!(reply.contains("node 2 (it is stopped"), "{reply}");
+    fs::remove_dir(&ledger).unwrap();
+    eventually("another try", || fs::read_to_string(&ledger).is_ok_and(|it| it.contains("leaver")));
+}
+
+#[test]
+fn a_node_starts_with_a_line_for_default_that_has_the_next_password() {
+    let (fleet, mut nodes) = fleet_of_three("");
+    nodes[2].stop();
+    fs::write(fleet.0.scratch().join(format!("{PASSWORD}.next")), "the-next-one").unwrap();
+    let users = format!("{USERS}user default on >the-next-one ~* &* +@all\n");
+    fs::write(users_of(&fleet, 2), users).unwrap();
+    nodes[2] = spawn(&fleet, 2);
+    assert!(admits(&fleet, 2, "the-next-one"));
+}
+
+#[test]
+fn passwords_that_are_removed_at_several_nodes_at_once_were_all_there() {
+    let (fleet, _nodes) = fleet_of_three("");
+    let rotate = |node| {
+        for number in 0..20 {
+            edit(&fleet, node, &format!("SETUSER game >{node}-{number}"));
+            let removal = format!("ACL SETUSER game <{node}-{number}");
+            let reply = Lines::logged_in(&fleet, node, PASSWORD).call(&removal);
+            assert!(!reply.contains("no such"), "{reply}");
+        }
+    };
+    std::thread::scope(|scope| (0..3).for_each(|node| _ = scope.spawn(move || rotate(node))));
 }
 
 #[test]

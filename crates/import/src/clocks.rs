@@ -54,6 +54,13 @@ impl Clock {
         Ok(())
     }
 
+    /// A replica has its master's deadlines, but hides the keys that its own clock calls expired.
+    pub fn require_same_as(self, master: &mut Server) -> anyhow::Result<()> {
+        let apart_ms = self.lag_behind(Clock::of(master)?).abs();
+        ensure!(apart_ms < STEP_MS, "their clocks are {} s apart", apart_ms / 1000);
+        Ok(())
+    }
+
     /// In the target's time.
     pub fn now_ms(self) -> u64 {
         self.to_target(self.own_ms())

@@ -244,7 +244,8 @@ fn catch_up(server: &mut Server) -> anyhow::Result<()> {
     );
     let mut wait = || {
         ensure!(replica.is_linked, "the link between them is down");
-        let goal = head_of_chain(server, master.clone())?;
+        let (mut head, goal) = head_of_chain(server, master.clone())?;
+        server.clock.require_same_as(&mut head)?;
         for _ in 0..CATCH_UP_STEPS {
             let now = Replication::of(server)?;
             if now.id == goal.id && goal.offset.is_some() && now.offset >= goal.offset {
@@ -257,13 +258,16 @@ fn catch_up(server: &mut Server) -> anyhow::Result<()> {
     wait().context(refusal)
 }
 
-fn head_of_chain(replica: &mut Server, mut master: (String, u16)) -> anyhow::Result<Replication> {
+fn head_of_chain(
+    replica: &mut Server,
+    mut master: (String, u16),
+) -> anyhow::Result<(Server, Replication)> {
     let mut is_plain = replica.is_off("tls-replication");
     for _ in 0..MAX_CHAINED_REPLICAS {
         let mut server = replica.connect_to_sibling(&master, is_plain)?;
         match Replication::of(&mut server)? {
             Replication { master: Some(next), .. } => master = next,
-            head => return Ok(head),
+            head => return Ok((server, head)),
         }
         is_plain = server.is_off("tls-replication");
     }

@@ -6,7 +6,7 @@
 //! them every second, so a change reaches a node as soon as that can be reached.
 
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, thread};
 
@@ -29,6 +29,7 @@ const TAKE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A disk that hangs must not gather the other nodes' requests.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const SAVE_EVERY: Duration = Duration::from_millis(100);
+const SAVE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_NAMED_NODES: usize = 32;
 
 pub(super) struct Editor {
@@ -40,6 +41,8 @@ pub(super) struct Editor {
     ledger: Mutex<Ledger>,
     /// `None` under `up`.
     ledger_path: Option<PathBuf>,
+    /// What is on the disk there. An edit signals to have it saved now, and the saver once it is.
+    saved: (Mutex<Ledger>, Condvar),
 }
 
 impl Editor {
@@ -56,7 +59,7 @@ impl Editor {
             ledger_path.as_ref().and_then(|it| serde_json::from_slice(&fs::read(it).ok()?).ok());
         let (peers, ledger) =
             (Peers::new(cluster.clone(), node), Mutex::new(saved.unwrap_or_default()));
-        Editor { node, file, publisher, peers, ledger, ledger_path }
+        Editor { node, file, publisher, peers, ledger, ledger_path, saved: Default::default() }
     }
 
     pub fn follow_file(&self) {
@@ -111,7 +114,7 @@ impl Editor {
     fn edit_everywhere(&self, edit: &Edit) -> Edited {
         let (made, deleted) = self.edit_here(edit)?;
         self.peers.refresh();
-        let mut behind = Vec::new();
+        let (mut behind, mut stopped) = (Vec::new(), Vec::new());
         for (node, answer) in self.peers.ask(&self.peers.nodes(), Method::POST) {
             match answer {
                 Answer::Offer(offer) => {
@@ -122,9 +125,13 @@ impl Editor {
                         behind.push((node, "its file has been changed meanwhile".to_owned()));
                     }
                 }
-                Answer::Stopped => {}
+                Answer::Stopped => stopped.push(node),
                 Answer::Failed(why) => behind.push((node, why)),
             }
+        }
+        if !stopped.is_empty() && !self.await_saved(&made) {
+            let why = "it is stopped, and the disk here has not yet saved the change for it";
+            behind.extend(stopped.into_iter().map(|node| (node, why.to_owned())));
         }
         if behind.is_empty() { Ok(deleted) } else { Err(not_everywhere(&behind)) }
     }
@@ -171,19 +178,36 @@ impl Editor {
         }
     }
 
-    /// The ledger may lie on the disk of the shards, and no edit waits for that.
+    /// A stopped node can learn of a change only from a ledger, so that must outlast a crash.
+    fn await_saved(&self, made: &Ledger) -> bool {
+        self.saved.1.notify_all();
+        let waited =
+            self.saved.1.wait_timeout_while(self.saved(), SAVE_TIMEOUT, |it| !it.has(made));
+        !waited.expect("nobody panics with it").1.timed_out()
+    }
+
+    fn saved(&self) -> MutexGuard<'_, Ledger> {
+        self.saved.0.lock().expect("nobody panics with it")
+    }
+
+    /// The ledger may lie on the disk of the shards, and no edit waits long for that.
     pub fn keep_saved(&self) {
         let Some(path) = &self.ledger_path else { return };
-        let mut saved = Ledger::default();
+        let mut is_failing = false;
         loop {
-            thread::sleep(SAVE_EVERY);
-            let changed = self.ledger().ok().filter(|it| **it != saved).map(|it| it.clone());
+            drop(self.saved.1.wait_timeout(self.saved(), SAVE_EVERY));
+            let changed =
+                self.ledger().ok().filter(|it| **it != *self.saved()).map(|it| it.clone());
             let Some(ledger) = changed else { continue };
             let text = serde_json::to_string(&ledger).expect("plain data");
-            if let Err(error) = up::save(path, &text, 0o600) {
-                tracing::warn!("{error}");
+            let outcome = up::save(path, &text, 0o600);
+            match &outcome {
+                Ok(()) => *self.saved() = ledger,
+                Err(error) if !is_failing => tracing::warn!("{error}"),
+                Err(_) => {}
             }
-            saved = ledger;
+            is_failing = outcome.is_err();
+            self.saved.1.notify_all();
         }
     }
 }

@@ -127,7 +127,10 @@ impl<T: Clone + PartialEq> Readings<T> {
     }
 }
 
-fn read_passwords(path: &Path, peer_secret: Option<&String>) -> Result<Vec<String>, String> {
+pub(super) fn read_passwords(
+    path: &Path,
+    peer_secret: Option<&String>,
+) -> Result<Vec<String>, String> {
     let mut next = path.as_os_str().to_owned();
     next.push(".next");
     // A program that reads the file gives all of it, and a person only what an editor shows.

@@ -207,11 +207,15 @@ impl Ledger {
         }
     }
 
-    /// Whether this offer has these changes in force, or later ones that follow them.
+    /// Whether this has these changes, or later ones that follow them.
+    pub fn has(&self, changes: &Ledger) -> bool {
+        (changes.0.iter())
+            .all(|(name, change)| self.0.get(name).is_some_and(|it| it.seen.covers(&change.seen)))
+    }
+
+    /// Whether this offer also has them in force.
     pub fn shows(&self, changes: &Ledger) -> bool {
-        changes.0.iter().all(|(name, change)| {
-            self.0.get(name).is_some_and(|it| it.is_in_force && it.seen.covers(&change.seen))
-        })
+        self.has(changes) && changes.0.keys().all(|name| self.0[name].is_in_force)
     }
 
     pub fn changes(&self) -> impl Iterator<Item = (&String, &Change)> {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tidemark_gateway::UserFile;
 use tidemark_runtime::TextFile;
 
-use super::files::{MIN_READING_GAP, Readings};
+use super::files::{MIN_READING_GAP, Readings, read_passwords};
 use super::{Kind, Publisher};
 use crate::{Cluster, NodeError, up};
 
@@ -20,7 +20,10 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Refuses a start with a file of users that is missing, has a mistake, or would guard nothing.
 pub(crate) fn check_users(cluster: &Cluster) -> Result<(), NodeError> {
     let publisher = Publisher::default();
-    publisher.publish(|it| it.passwords.extend(cluster.security().password));
+    let (security, file) = (cluster.security(), cluster.config.password_file.as_ref());
+    // As in a running node, a mistake in the next password leaves the present one.
+    let both = file.and_then(|it| read_passwords(it, security.peer_secret.as_ref()).ok());
+    publisher.publish(|it| it.passwords = both.unwrap_or(Vec::from_iter(security.password)));
     UsersFile::open(cluster, &publisher).map(drop)
 }
 
