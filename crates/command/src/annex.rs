@@ -45,7 +45,7 @@ impl<'a> Annex<'a> {
     }
 
     /// With a note, a blocking pop that takes something gives a second reply. That is the note for a push that
-    /// puts it back. The pop's own is empty, or else is its world-line, and the pop must then be claimed.
+    /// puts it back. The pop's own is empty, or else has the [terms](crate::popped::ClaimTerms) on which it must be claimed.
     pub fn attach_pop_note(request: &mut Vec<u8>, note: &[u8]) {
         Annex::attach_note(request, POP_NOTE, note);
     }

@@ -1,5 +1,7 @@
 //! The reply of a blocking pop, and the commands that settle what becomes of its elements.
 
+use std::time::Duration;
+
 use crate::annex::Annex;
 use crate::{Command, Database, Reply, encode_command};
 
@@ -89,5 +91,33 @@ fn flatten(reply: Reply, words: &mut Vec<Vec<u8>>) {
             all.into_iter().flat_map(<[Reply; 2]>::from).for_each(|it| flatten(it, words));
         }
         _ => {}
+    }
+}
+
+/// The note of a pop whose reply leaves only once its gateway has claimed it.
+#[derive(Clone, Copy, Default)]
+pub struct ClaimTerms {
+    pub worldline: u32,
+    /// How many of its command's earlier pops were claimed too late.
+    pub lost_claims: u8,
+}
+
+impl ClaimTerms {
+    pub fn encode(self) -> [u8; 5] {
+        let [a, b, c, d] = self.worldline.to_le_bytes();
+        [a, b, c, d, self.lost_claims]
+    }
+
+    pub fn decode(note: &[u8]) -> Option<ClaimTerms> {
+        let (&lost_claims, worldline) = note.split_last()?;
+        Some(ClaimTerms { worldline: u32::from_le_bytes(worldline.try_into().ok()?), lost_claims })
+    }
+
+    /// The least time that the shard must allow for the claim. It doubles, so that no lasting delay loses them all.
+    pub fn extra_time(self) -> Duration {
+        match self.lost_claims {
+            0 => Duration::ZERO,
+            lost => Duration::from_secs(8 << lost.min(12)),
+        }
     }
 }

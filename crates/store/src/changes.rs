@@ -114,8 +114,13 @@ impl Changes {
         self.redo.len() + self.undo.bytes()
     }
 
-    /// Applies all of these effects and records them both ways, or else none.
-    pub(crate) fn import(&mut self, keyspace: &mut Keyspace, bytes: &[u8]) -> Result<(), Corrupt> {
+    /// Applies all of these effects and records them both ways, or else none. `note` hears of each.
+    pub(crate) fn import(
+        &mut self,
+        keyspace: &mut Keyspace,
+        bytes: &[u8],
+        mut note: impl FnMut(Database, &[u8], Effect),
+    ) -> Result<(), Corrupt> {
         self.effects += check_effects(bytes)? as u64;
         self.redo.extend_from_slice(bytes);
         self.writer.restart();
@@ -125,6 +130,7 @@ impl Changes {
             past.is_named &= std::ptr::eq(past.name, name);
             past.name = name;
             let key = replay.key(keyspace, name);
+            note(keyspace.selected(), key.name, effect);
             replay.apply(keyspace, key, effect, &mut past);
         }
         Ok(())

@@ -77,21 +77,24 @@ pub struct Withheld<'a> {
     /// No later than the one in which it ran.
     pub worldline: WorldLine,
     pub uptime: Duration,
+    /// For how long after that its shard leaves it to be claimed, at least.
+    pub extra_time: Duration,
     /// The command that undoes it. It is empty once the pop is claimed, or if there is no room for it.
     pub push: &'a [u8],
 }
 
 impl<'a> Withheld<'a> {
     pub fn encode(&self) -> Vec<u8> {
-        [&to_bytes([self.worldline.0.into(), self.uptime.as_secs()]), self.push].concat()
+        let head = [self.worldline.0.into(), self.uptime.as_secs(), self.extra_time.as_secs()];
+        [&to_bytes(head), self.push].concat()
     }
 
     pub fn decode(value: &'a [u8]) -> Option<Withheld<'a>> {
-        let (head, push) = value.split_at_checked(16)?;
-        let [worldline, seconds] = to_words(head).try_into().ok()?;
+        let (head, push) = value.split_at_checked(24)?;
+        let [worldline, seconds, extra_seconds] = to_words(head).try_into().ok()?;
         let (worldline, uptime) =
             (WorldLine(worldline.try_into().ok()?), Duration::from_secs(seconds));
-        Some(Withheld { worldline, uptime, push })
+        Some(Withheld { worldline, uptime, extra_time: Duration::from_secs(extra_seconds), push })
     }
 }
 

@@ -77,10 +77,7 @@ impl Rehearsal {
         let (execution, grown_bytes) =
             store.execute_and_revert((first, others), now, changes, &mut replies, limits);
         self.work += execution.work;
-        // What they free is no credit, since another chain may count on freeing the same.
-        let added_bytes: usize =
-            steps.iter().filter(|it| it.may_grow()).map(|it| it.as_bytes().len()).sum();
-        self.memory_bytes = grown_bytes.max(added_bytes) + replies.len();
+        self.memory_bytes = grown_bytes + replies.len();
         self.failure = execution.refusal.map(|it| (last_begun.get(), StepFailure::Limit(it)));
         let (mut unread, mut near_limit) = (Reader::new(&replies), 0);
         for (place, reply) in std::iter::from_fn(|| unread.skip_value().ok()).enumerate() {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use bumpalo::Bump;
 use tidemark_command::catalog::Catalog;
+use tidemark_command::chain::Lifetime;
 use tidemark_command::{Command, Database, Keys};
 use tidemark_dpr::{Version, WallTime, WorldLine, long_turn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -97,8 +98,21 @@ impl Store {
     #[inline(always)]
     pub fn execute_within<'a>(
         &mut self,
-        (first, others): (Command<'a>, impl IntoIterator<Item = Command<'a>>),
+        commands: (Command<'a>, impl IntoIterator<Item = Command<'a>>),
         hint: &Hint,
+        now: WallTime,
+        changes: &mut Changes,
+        reply: &mut Vec<u8>,
+        limits: Limits,
+    ) -> Execution {
+        self.execute_each(commands, (hint, |_, _| {}), now, changes, reply, limits)
+    }
+
+    #[inline(always)]
+    fn execute_each<'a>(
+        &mut self,
+        (first, others): (Command<'a>, impl IntoIterator<Item = Command<'a>>),
+        (hint, mut after_each): (&Hint, impl FnMut(Command, &Db)),
         now: WallTime,
         changes: &mut Changes,
         reply: &mut Vec<u8>,
@@ -124,6 +138,7 @@ impl Store {
                 draws.push((command, first_roll));
             }
             suspects::leave(!db.is_refused());
+            after_each(command, &db);
             let work = db.work() - work_before;
             // One that is refused under a lower limit will be run again.
             if work >= SLOW_WORK && (!db.is_refused() || limits.work >= MAX_WORK) {
@@ -195,7 +210,8 @@ impl Store {
         execution
     }
 
-    /// Runs commands only for their replies. Also returns how much memory they would have added.
+    /// Runs commands only for their replies. Also returns how much memory they may add: each one's growth, and
+    /// at least its own size if it can grow. What they free is no credit, since others may count on freeing the same.
     pub(crate) fn execute_and_revert<'a>(
         &mut self,
         commands: (Command<'a>, impl IntoIterator<Item = Command<'a>>),
@@ -204,11 +220,16 @@ impl Store {
         reply: &mut Vec<u8>,
         limits: Limits,
     ) -> (Execution, usize) {
-        let (savepoint, bytes) = (changes.savepoint(), self.memory_bytes());
+        let (savepoint, mut bytes, mut grown_bytes) = (changes.savepoint(), self.memory_bytes(), 0);
+        let measure = |command: Command, db: &Db| {
+            let before = std::mem::replace(&mut bytes, db.memory_bytes());
+            let least = if command.may_grow() { command.as_bytes().len() } else { 0 };
+            grown_bytes += bytes.saturating_sub(before).max(least);
+        };
         let activity = std::mem::take(&mut self.keyspace.activity);
-        let mut execution = self.execute_within(commands, &Hint::NONE, now, changes, reply, limits);
+        let mut execution =
+            self.execute_each(commands, (&Hint::NONE, measure), now, changes, reply, limits);
         self.keyspace.activity = activity;
-        let grown_bytes = self.memory_bytes().saturating_sub(bytes);
         if execution.refusal.is_none() {
             changes.revert(savepoint, &mut self.keyspace, &mut self.garbage);
             self.keyspace.observers.revert_request();
@@ -392,7 +413,27 @@ impl Store {
     /// Makes the changes that another store has [exported](Self::export), or none if they are
     /// damaged. No limit applies: the other store has accepted them.
     pub fn import(&mut self, effects: &[u8], changes: &mut Changes) -> Result<(), Corrupt> {
-        changes.import(&mut self.keyspace, effects)
+        let Store { keyspace, dice, interpreter, .. } = self;
+        let mut outcomes = Vec::new();
+        changes.import(keyspace, effects, |database, name, effect| {
+            if matches!(effect, Effect::Put(Scalar::Bytes(it), _) if Lifetime::split(it).is_some())
+            {
+                outcomes.push((database, name.to_vec()));
+            }
+        })?;
+        for (database, name) in outcomes {
+            _ = Db::new(
+                keyspace,
+                changes,
+                dice,
+                interpreter,
+                &Hint::NONE,
+                WallTime(0),
+                Limits::NONE,
+            )
+            .in_database(database, |db| db.restart_lifetime(&name));
+        }
+        Ok(())
     }
 
     /// About as much as earlier releases left out of [`memory_bytes`](Self::memory_bytes), or more.
@@ -436,19 +477,24 @@ impl Store {
     }
 
     /// Undoes the unclaimed pops for whose world-line and version `is_due` holds, and forgets any that is a day old.
+    /// It is also told whether the pop has had the extra time that it asked for.
     pub fn return_loans(
         &mut self,
         now: WallTime,
         changes: &mut Changes,
-        is_due: impl Fn(WorldLine, Version) -> bool,
+        is_due: impl Fn(WorldLine, Version, bool) -> bool,
     ) {
         let life = Duration::from_millis(LIFE_MS.unsigned_abs());
         let (uptime, mut pushes) = (self.uptime().unwrap_or_default(), BTreeMap::new());
         for entry in self.keyspace.loans().into_iter().flat_map(|table| table.iter()) {
             let Some(pop) = PopId::of_withheld_name(entry.key()) else { continue };
             let Value::String(Scalar::Bytes(value)) = entry.value() else { continue };
+            let has_had_time = |it: &Withheld| it.extra_time <= uptime.saturating_sub(it.uptime);
             match Withheld::decode(value) {
-                Some(it) if !it.push.is_empty() && is_due(it.worldline, pop.version()) => {
+                Some(it)
+                    if !it.push.is_empty()
+                        && is_due(it.worldline, pop.version(), has_had_time(&it)) =>
+                {
                     pushes.insert(pop, it.push.to_vec());
                 }
                 Some(it) if uptime < it.uptime + life => {}

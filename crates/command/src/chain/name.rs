@@ -33,7 +33,7 @@ const CONFLICT: &str = "CONFLICT this name's key holds something other than the 
 /// How long a name lives by the cluster's uptime, which no machine's clock can hasten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Lifetime {
-    /// The uptime at its closing.
+    /// The uptime at its closing, or when it was imported.
     pub began: Duration,
     pub length: Duration,
 }
@@ -48,7 +48,7 @@ impl Lifetime {
         Some((outcome, Lifetime { began: seconds(began)?, length: seconds(length)? }))
     }
 
-    fn write(self, out: &mut Vec<u8>) {
+    pub fn write(self, out: &mut Vec<u8>) {
         for (mark, span) in [("\n@", self.began), ("+", self.length)] {
             out.extend_from_slice(mark.as_bytes());
             out.extend_from_slice(itoa::Buffer::new().format(span.as_secs()).as_bytes());

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidemark_command::annex::Annex;
+use tidemark_command::popped::ClaimTerms;
 use tidemark_command::{Reply, encode_command};
 use tidemark_dpr::{Part, Seq, Version};
 use tidemark_gateway::{ConnectionId, Port};
@@ -117,6 +119,23 @@ fn a_popped_element_is_held_through_a_stall_and_popped_again_after_a_rollback() 
         finish(rig);
         assert_eq!(rig.hear(id), ":1");
     }
+}
+
+#[test]
+fn a_pop_whose_claim_came_too_late_asks_for_more_time() {
+    let rig = &mut Rig::new();
+    let id = rig.connect_stock(Port::Durable);
+    rig.send(id, "BLPOP q 0");
+    rig.deliver_with(Outcome::Ran(Version(1)), &words("q a"), Some(&Reply::Bulk("note".into())));
+    rig.settle();
+    rig.commit();
+    rig.confirm();
+    rig.respond(Outcome::Ran(rig.open_version()), &Reply::Int(0));
+    rig.confirm();
+    let terms = ClaimTerms { worldline: 1, lost_claims: 1 };
+    let mut pop = encoded("blpop q 0");
+    Annex::attach_pop_note(&mut pop, &terms.encode());
+    assert_eq!(BlockingHead::split(&rig.last_request()).unwrap().1, pop);
 }
 
 #[test]

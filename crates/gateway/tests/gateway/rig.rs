@@ -220,6 +220,11 @@ impl Rig {
 
     /// The same, but the gateway has no turn yet.
     pub fn deliver(&mut self, outcome: Outcome, each: &Reply) {
+        self.deliver_with(outcome, each, None);
+    }
+
+    /// The same, with a pop's note behind the reply.
+    pub fn deliver_with(&mut self, outcome: Outcome, each: &Reply, note: Option<&Reply>) {
         let (link, frame) = self.requests.pop_front().expect("a request has been sent");
         let Some(Ok(Frame::Request(request))) = Frames(&frame).next() else { unreachable!() };
         let mut reply = Vec::new();
@@ -233,6 +238,7 @@ impl Rig {
             let start = out.len();
             for _ in names(request.commands) {
                 each.encode(out);
+                note.inspect(|note| note.encode(out));
                 let bytes = out.len() - start;
                 if bytes > request.reply_limit.bytes() {
                     out.truncate(start);

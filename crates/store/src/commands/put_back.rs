@@ -6,8 +6,7 @@
 
 use hashbrown::HashMap;
 use tidemark_command::Args;
-use tidemark_command::popped::{Origin, Popped};
-use tidemark_dpr::WorldLine;
+use tidemark_command::popped::{ClaimTerms, Origin, Popped};
 
 use super::lists::{self, End};
 use super::{Fail, Out, Outcome, SYNTAX, zsets};
@@ -104,7 +103,7 @@ pub fn pop_with_note<'a>(
     pop: impl FnOnce(&mut Db, &mut Out) -> Outcome,
 ) -> Outcome {
     let (is_wanted, start) = (db.annex.pop_note().is_some(), out.bytes.len());
-    let withheld_in = db.annex.pop_note().and_then(|it| it.try_into().ok()).map(u32::from_le_bytes);
+    let terms = db.annex.pop_note().and_then(ClaimTerms::decode);
     for name in names.take_while(|_| is_wanted) {
         db.charge(cost::LOOKUP)?;
         let key = db.key(name);
@@ -120,12 +119,12 @@ pub fn pop_with_note<'a>(
         let loans: Vec<_> = lent.into_iter().map(|lent| Loan { pop, lent }).collect();
         db.lend(key, deadline, &loans)?;
         out.bulk(&Note::encode(pop, &loans));
-        if let Some(worldline) = withheld_in {
+        if let Some(terms) = terms {
             // On a full disk a pop must log less than it frees.
             let most_bytes = if db.is_disk_full() { 0 } else { MAX_RETURNABLE_BYTES };
             let reply = Some(&out.bytes[start..]).filter(|it| it.len() <= most_bytes);
             let push = reply.and_then(Popped::decode).map(|it| it.push(db.database(), origin));
-            db.withhold(pop, WorldLine(worldline), &push.unwrap_or_default());
+            db.withhold(pop, terms, &push.unwrap_or_default());
         }
         return Ok(done);
     }
@@ -138,7 +137,7 @@ pub fn claim(db: &mut Db, out: &mut Out) -> Outcome {
     let Note { pop, .. } = Note::decode(db.annex.claimed_note().ok_or(SYNTAX)?)?;
     let is_withheld = db.is_withheld(pop);
     if is_withheld {
-        db.withhold(pop, WorldLine::default(), &[]);
+        db.withhold(pop, ClaimTerms::default(), &[]);
     }
     Ok(out.int(is_withheld))
 }

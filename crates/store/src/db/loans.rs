@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use tidemark_command::Database;
+use tidemark_command::popped::ClaimTerms;
 use tidemark_dpr::WorldLine;
 
 use super::{Db, as_fields};
@@ -37,9 +38,11 @@ impl Db<'_> {
 
     /// Records a pop whose reply waits for its commit, with the `push` that undoes it. It is not charged, since
     /// that could refuse a pop whose reply has been paid for.
-    pub fn withhold(&mut self, pop: PopId, worldline: WorldLine, push: &[u8]) {
+    pub fn withhold(&mut self, pop: PopId, terms: ClaimTerms, push: &[u8]) {
         let uptime = self.keyspace.observers.uptime.unwrap_or_default();
-        let (name, value) = (pop.withheld_name(), Withheld { worldline, uptime, push }.encode());
+        let (worldline, extra_time) = (WorldLine(terms.worldline), terms.extra_time());
+        let (name, value) =
+            (pop.withheld_name(), Withheld { worldline, uptime, extra_time, push }.encode());
         self.in_database(Database::LOANS, |db| {
             let at = db.keyspace.locate(db.hash(&name));
             db.changes.make(db.keyspace, at, Effect::Put(Scalar::Bytes(&value), None));

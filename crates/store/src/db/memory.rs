@@ -43,6 +43,10 @@ impl Db<'_> {
         self.limits.memory_bytes
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.keyspace.memory_bytes()
+    }
+
     pub fn has_room_for(&self, bytes: usize) -> bool {
         self.keyspace.memory_bytes() + bytes <= self.limits.memory_bytes
     }

@@ -14,7 +14,7 @@ use crate::limits::Refusal;
 
 /// Less than this is put down to rounding, so that a name normally expires as any key does.
 const LEAST_REPRIEVE: Duration = Duration::from_secs(1);
-/// Two workers' estimates of the uptime differ by less. A name that begins later is from another cluster.
+/// Two workers' estimates of the uptime differ by less. A name that begins later is a copy that a client made.
 const MAX_UPTIME_ERROR: Duration = Duration::from_secs(120);
 
 fn outcome_in(entry: &Entry) -> Option<(&[u8], Lifetime)> {
@@ -33,6 +33,17 @@ impl Db<'_> {
         };
         let left_ms = i64::try_from(left.as_millis()).ok().filter(|_| left >= LEAST_REPRIEVE)?;
         self.now_ms.checked_add(left_ms)
+    }
+
+    /// Begins an imported outcome's lifetime anew, since it was dated by another cluster's uptime.
+    pub fn restart_lifetime(&mut self, name: &[u8]) -> Result<(), Refusal> {
+        let (key, Some(began)) = (self.hash(name), self.keyspace.observers.uptime) else {
+            return Ok(());
+        };
+        let Some((outcome, lifetime)) = self.entry(key).and_then(outcome_in) else { return Ok(()) };
+        let (mut value, deadline) = (outcome.to_vec(), self.deadline(key));
+        Lifetime { began, ..lifetime }.write(&mut value);
+        self.write(key, Effect::Put(Scalar::Bytes(&value), deadline))
     }
 
     /// Makes an outcome expire as any string does, for a client that chooses its deadline.

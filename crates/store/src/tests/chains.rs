@@ -157,6 +157,43 @@ fn a_chain_reserves_what_it_adds_whatever_it_frees() {
 }
 
 #[test]
+fn a_chain_reserves_what_small_elements_take_whatever_it_frees() {
+    let mut shard = Shard::new(0);
+    shard.say(&format!("set old {}", "x".repeat(1 << 20)));
+    let add = (0..5000).fold("sadd new".to_string(), |line, it| format!("{line} m{it}"));
+    let alone = shard.rehearse(&[words(&add)]).memory_bytes;
+    assert!(alone > 2 * add.len());
+    for steps in [["del old", &add], [&add, "del old"]] {
+        assert!(shard.rehearse(&steps.map(words)).memory_bytes >= alone * 9 / 10);
+    }
+}
+
+#[test]
+fn an_imported_name_lives_its_seconds_whichever_cluster_is_older() {
+    for (began, uptime) in [(9000, 10u64), (10, 9000)] {
+        let (mut old, mut new, mut effects) = (Shard::new(0), Shard::new(1), Vec::new());
+        let outcome = format!("ONCE 0\n-ERR no\n@{began}+600");
+        let mut closing = Vec::new();
+        tidemark_command::encode_command(
+            &mut closing,
+            &[b"setex", b"order", b"600", outcome.as_bytes()],
+        );
+        old.execute(&closing);
+        old.store.export().for_each(|mut key| while !key.write(&mut effects, usize::MAX) {});
+        let served = |seconds: u64| Some(std::time::Duration::from_secs(uptime + seconds));
+        *new.store.uptime() = served(0);
+        new.store.import(&effects, &mut new.changes).unwrap();
+        let mut reloaded = crate::Store::new(2);
+        reloaded.apply(&new.changes.seal().0).unwrap();
+        assert_eq!(reloaded.digest(), new.store.digest());
+        (*new.store.uptime(), new.now_ms) = (served(100), 7_200_000);
+        assert_eq!(new.say("ttl order"), Reply::Int(500));
+        (*new.store.uptime(), new.now_ms) = (served(600), 7_700_001);
+        assert_eq!(new.say("exists order"), Reply::Int(0));
+    }
+}
+
+#[test]
 fn an_earlier_releases_step_has_its_shard_to_itself_and_its_key_does_not_expire() {
     for (setup, read) in [
         ("set offer sword px 5", "get offer"),

@@ -1,7 +1,7 @@
 //! What is pushed back ends up as it would have if it had never been popped.
 
 use tidemark_command::annex::Annex;
-use tidemark_command::popped::Popped;
+use tidemark_command::popped::{ClaimTerms, Popped};
 use tidemark_dpr::{Version, WorldLine};
 
 use super::*;
@@ -190,15 +190,19 @@ fn a_loan_ends_with_its_delivery_or_after_a_day() {
 
 /// Runs a pop whose reply waits for its commit, and returns the command that claims it.
 fn withhold(shard: &mut Shard, pop: &str, worldline: u32) -> Vec<u8> {
+    withhold_on(shard, pop, ClaimTerms { worldline, lost_claims: 0 })
+}
+
+fn withhold_on(shard: &mut Shard, pop: &str, terms: ClaimTerms) -> Vec<u8> {
     let (mut pop, mut replies) = (words(pop), Vec::new());
-    Annex::attach_pop_note(&mut pop, &worldline.to_le_bytes());
+    Annex::attach_pop_note(&mut pop, &terms.encode());
     let (command, now) = (Command::parse(&pop).unwrap().0, WallTime(shard.now_ms));
     shard.store.execute(command, now, &mut shard.changes, &mut replies);
     Popped::decode(&replies).unwrap().claim(command.database()).unwrap()
 }
 
 fn return_loans(shard: &mut Shard, since: u32) {
-    let is_due = |worldline: WorldLine, _| worldline.0 >= since;
+    let is_due = |worldline: WorldLine, _, has_had_time| worldline.0 >= since && has_had_time;
     shard.store.return_loans(WallTime(shard.now_ms), &mut shard.changes, is_due);
 }
 
@@ -245,7 +249,7 @@ fn a_pop_of_the_longest_element_can_be_withheld_and_claimed() {
     let (shard, mut replies) = (&mut Shard::new(0), Vec::new());
     shard.say(&format!("rpush k {}", "x".repeat(63 << 20)));
     let mut pop = words("blpop k 0");
-    Annex::attach_pop_note(&mut pop, &1u32.to_le_bytes());
+    Annex::attach_pop_note(&mut pop, &ClaimTerms::default().encode());
     let (command, now) = (Command::parse(&pop).unwrap().0, WallTime(shard.now_ms));
     let limits = crate::Limits { work: crate::MAX_WORK, ..crate::Limits::NONE };
     let (hint, changes) = (&crate::Hint::NONE, &mut shard.changes);
@@ -259,10 +263,25 @@ fn a_pop_of_the_longest_element_can_be_withheld_and_claimed() {
 fn a_withheld_pop_does_not_log_its_element_on_a_full_disk() {
     let (shard, mut pop) = (&mut Shard::new(0), words("blpop k 0"));
     shard.say(&format!("rpush k {}", "x".repeat(20_000)));
-    Annex::attach_pop_note(&mut pop, &1u32.to_le_bytes());
+    Annex::attach_pop_note(&mut pop, &ClaimTerms::default().encode());
     let (command, now) = (Command::parse(&pop).unwrap().0, WallTime(shard.now_ms));
     let limits = crate::Limits { is_disk_full: true, ..crate::Limits::NONE };
     let (hint, mut changes, mut replies) = (&crate::Hint::NONE, Changes::default(), Vec::new());
     shard.store.execute_within((command, []), hint, now, &mut changes, &mut replies, limits);
     assert!(replies.len() > 20_000 && changes.redo_len() < 1000, "{}", changes.redo_len());
+}
+
+#[test]
+fn each_lost_claim_doubles_the_time_for_the_next() {
+    for (lost_claims, seconds, wins) in
+        [(0, 0, 0), (1, 15, 1), (1, 16, 0), (2, 31, 1), (255, 40_000, 0)]
+    {
+        let shard = &mut Shard::new(0);
+        shard.say("rpush k a");
+        let claim = withhold_on(shard, "blpop k 0", ClaimTerms { worldline: 1, lost_claims });
+        *shard.store.uptime() = Some(std::time::Duration::from_secs(seconds));
+        return_loans(shard, 1);
+        assert_eq!(shard.execute(&claim), Reply::Int(wins), "{lost_claims} lost, {seconds} s");
+        assert_eq!(shard.say("llen k"), Reply::Int(1 - wins));
+    }
 }

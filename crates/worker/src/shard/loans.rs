@@ -35,7 +35,9 @@ impl Shard {
         let is_closed = view.restore.as_ref().is_some_and(|it| it.id.is_of_switchover());
         let Some(through) = is_closed.then_some(self.versions.open()).or(due) else { return };
         let bytes = self.changes.redo_len();
-        let is_due = |worldline, version| version <= through && worldline >= whole_since;
+        let is_due = |worldline, version, has_had_time| {
+            version <= through && worldline >= whole_since && (has_had_time || is_closed)
+        };
         self.store.return_loans(now.wall, &mut self.changes, is_due);
         if self.changes.redo_len() > bytes {
             reached("queues: a shard returns a pop");

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidemark_client_core::{Answer, Call, Failure, Mode};
 use tidemark_command::annex::Annex;
-use tidemark_command::popped::Popped;
+use tidemark_command::popped::{ClaimTerms, Popped};
 use tidemark_command::reply::{Item, Reader};
 use tidemark_command::{Command, Database, Route};
 use tidemark_dpr::probe::planted;
@@ -210,7 +210,7 @@ impl Conversation {
 
     /// The connection keeps its session as it was, in case the fetch is rolled back before its reply.
     fn send_fetch(&mut self, turn: &mut Turn, args: &[&[u8]]) -> Start<Step> {
-        let &Blocked { head, is_write, reply_bytes, .. } =
+        let &Blocked { head, is_write, reply_bytes, lost_claims, .. } =
             self.blocked.as_deref().expect("the caller checked");
         let mut command = Vec::new();
         let route = encode(&mut command, self.database, args)?.route()?;
@@ -241,7 +241,7 @@ impl Conversation {
         let (is_durable, is_pop) = (self.port == Port::Durable, put_back::is_pop(&command));
         let is_withheld = is_durable || (self.port == Port::Session && self.client.may_resend());
         if is_pop {
-            let note = worldline.0.to_le_bytes();
+            let note = ClaimTerms { worldline: worldline.0, lost_claims }.encode();
             Annex::attach_pop_note(&mut command, if is_withheld { &note } else { &[] });
         }
         let commands = [head.to_bytes(), command].concat();
@@ -320,6 +320,7 @@ impl Conversation {
             turn.core.remove_waiter(waiter);
             let lost = Fetch { waiter, outcome: fetch.outcome.take(), ..*fetch };
             self.leftovers.add(turn, self.database, blocked.command.clone(), lost);
+            blocked.lost_claims = blocked.lost_claims.saturating_add(1);
             blocked.fetch_again(now);
             return Progress::NeedsTurn;
         }

@@ -63,6 +63,8 @@ pub struct Blocked {
     is_woken: bool,
     /// The last change to its streams when each `$` was given an id, until that is committed.
     pinned_at: Option<Ran>,
+    /// How many of its pops their shard has put back before they were claimed.
+    lost_claims: u8,
     /// The size that a shard has reported for its reply.
     reply_bytes: usize,
     state: State,
@@ -198,6 +200,7 @@ impl Conversation {
             may_have_written: false,
             is_woken: false,
             pinned_at: None,
+            lost_claims: 0,
             reply_bytes: 0,
             state: State::Starting { offer_at: turn.now.time },
         }));
