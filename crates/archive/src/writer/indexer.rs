@@ -223,6 +223,7 @@ impl Indexer {
             archived: self.tip.time,
             used: (self.archive, self.used),
             is_stuck: self.is_stuck(),
+            is_behind: false,
         }
     }
 

@@ -69,6 +69,8 @@ pub struct Progress {
     pub used: (ArchiveId, u64),
     /// Whether a node that stops would wait in vain for the next cut.
     pub is_stuck: bool,
+    /// Whether it has a problem, and a stop of the whole cluster would leave commits out of it.
+    pub is_behind: bool,
 }
 
 /// A node does one order of each kind at a time, so that a long snapshot holds up no cut.

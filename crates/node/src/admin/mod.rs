@@ -203,18 +203,21 @@ impl Admin {
     /// A copy that has moved begins with a snapshot, so only the old one may have the last seconds of
     /// its log. This waits until the archive has all that is committed, for as long as that gains cuts.
     fn await_archive(&self, node: NodeId, status: &ClusterStatus) -> Result<(), AdminError> {
-        let Some(ArchiveStatus { cut: Some((mut number, time)), lag, .. }) = status.archive else {
-            return Ok(());
+        let Some(first) = &status.archive else { return Ok(()) };
+        // A leader that has not read the index knows of no cut, and so does not tell its time.
+        let time_of = |it: &ArchiveStatus| {
+            it.cut.map(|(_, time)| WallTime(time.0 + it.lag.as_millis() as u64))
         };
-        let (now, mut grown_at) = (WallTime(time.0 + lag.as_millis() as u64), Instant::now());
+        let (mut now, mut newest, mut grown_at) = (time_of(first), first.cut, Instant::now());
         loop {
             let Some(archive) = self.ask(&OperatorToCoordinator::GetStatus, DRAIN_TIMEOUT)?.archive
             else {
                 return Ok(());
             };
+            now = now.or(time_of(&archive));
             match archive.cut {
-                Some((_, time)) if time > now => return Ok(()),
-                Some((later, _)) if later != number => (number, grown_at) = (later, Instant::now()),
+                Some((_, time)) if Some(time) > now => return Ok(()),
+                cut @ Some(_) if cut != newest => (newest, grown_at) = (cut, Instant::now()),
                 _ if grown_at.elapsed() > ARCHIVE_TIMEOUT => {
                     let why = archive.problem.unwrap_or("it gains no cut".into());
                     return Err(AdminError::StillNeeded(

@@ -96,6 +96,11 @@ pub enum BackupError {
          run `tidemark promote {0} --yes`"
     )]
     OpenWithoutMark(Url),
+    #[error(
+        "the standby was opened without its archive, so it may lack the old cluster's last commits; keep \
+         that cluster's disks and its archive. To close it for good, run `tidemark promote {0} --yes` on the standby"
+    )]
+    NotSwitchedOver(Url),
     #[error("the standby follows another cluster's archive")]
     OtherArchive,
     #[error(

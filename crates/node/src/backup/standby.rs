@@ -53,10 +53,10 @@ pub fn follow(
         return Err(BackupError::OwnArchive);
     }
     require_no_other_mark(&end.body, own)?;
-    if end.body == (Body::Promoted { by: own }) && !is_being_restored(visitor.view()) {
-        return Ok(index.last_cut()?);
-    } else if has_opened_without_archive(visitor.view(), end.cluster) {
+    if has_opened_without_archive(visitor.view(), end.cluster) {
         return Err(BackupError::OpenWithoutMark(url));
+    } else if end.body == (Body::Promoted { by: own }) && !is_being_restored(visitor.view()) {
+        return Ok(index.last_cut()?);
     }
     let mut moment = Moment::find(&index, None)?;
     let (id, note) =

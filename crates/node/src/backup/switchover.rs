@@ -19,6 +19,7 @@ use tidemark_archive::{ArchiveError, Body, Bucket, CutLabel, Index, Url};
 use tidemark_proto::{RestoreId, RestoreStep};
 
 use super::shards::status;
+use super::standby::has_opened_without_archive;
 use super::target::{Stop, Target};
 use super::{BackupError, Standby};
 use crate::Cluster;
@@ -41,6 +42,14 @@ pub fn switch_over(
     if standby.source != visitor.cluster() {
         return Err(BackupError::OtherArchive);
     }
+    // It is asked again at the end, since an operator may open the standby while this waits.
+    let source = standby.source;
+    let require_whole =
+        || match has_opened_without_archive(Target::connect(new, None)?.view(), source) {
+            true => Err(BackupError::NotSwitchedOver(url.clone())),
+            false => Ok(()),
+        };
+    require_whole()?;
     let id = RestoreId::of_switchover(rand::random());
     if !has_mark(&index)? {
         require_recorded(&mut visitor, url)?;
@@ -79,7 +88,8 @@ pub fn switch_over(
             error @ (BackupError::SwitchoverStopped(_)
             | BackupError::Archive(ArchiveError::PromotedOther)),
         ) => Err(error),
-        other => other.map_err(stopped),
+        Err(other) => Err(stopped(other)),
+        Ok(last) => require_whole().map(|()| last),
     }
 }
 

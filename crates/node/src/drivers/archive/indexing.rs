@@ -14,7 +14,7 @@ use tidemark_archive::writer::{Indexer, Reply, Request, Sample, Sampler, ToIndex
 use tidemark_archive::{Bucket, Index, Url};
 use tidemark_coordinator::{Coordinator, Leadership, STANDSTILL};
 use tidemark_dpr::{NodeId, Now, Time};
-use tidemark_proto::{Event, Frames, Link, NameDigest, RestoreId, Revision};
+use tidemark_proto::{Event, Frames, Link, NameDigest, RestoreId, Revision, View};
 use tidemark_runtime::{Clock, Hub};
 
 use super::{FINISH_WITHIN, POLL_EVERY, SILENCE};
@@ -53,6 +53,8 @@ struct Leading {
     /// Each archiver's link, and when it last polled.
     archivers: BTreeMap<NodeId, (Link, Time)>,
     problem: Option<String>,
+    /// Archivers remember this, since there may be no leader left when they stop.
+    is_behind: bool,
     /// When its last turn began.
     turned_at: Now,
     /// When it began to lead, or last came out of a standstill.
@@ -132,6 +134,7 @@ impl Indexing {
                 }
                 let mut progress = leading.indexer.handle_poll(node, unarchived, used);
                 progress.is_stuck |= leading.problem.is_some();
+                progress.is_behind = leading.is_behind;
                 coordinator.links().send(link, &ToUploader::Progress(number, progress));
             }
             (ToIndexer::Poll { .. }, None) => {
@@ -169,6 +172,7 @@ impl Indexing {
             ),
             archivers: BTreeMap::new(),
             problem: None,
+            is_behind: false,
             turned_at: now,
             resumed_at: now.time,
             hurry_until: Time::default(),
@@ -218,6 +222,7 @@ impl Indexing {
         }
         let orders = indexer.poll_orders(now.time, cluster);
         let (status, unrecorded) = (indexer.status(now.wall, cluster), indexer.unrecorded(cluster));
+        leading.is_behind = status.problem.is_some() && lacks_commits(indexer, cluster);
         let has_waited = indexer.is_stuck() || now.time - leading.resumed_at >= RESUME_WITHIN;
         // No standby can have followed a URL that is not on record.
         let may_open = indexer.has_read_the_end()
@@ -275,18 +280,13 @@ impl Indexing {
             else {
                 return Ok(());
             };
-            // One that is being restored, or never opened, has confirmed nothing new.
             let (view, waited) = (leadership.announced, now.time - began);
-            let is_owed = !indexer.is_refused()
-                && view
-                    .closed_by()
-                    .is_none_or(|it| it == RestoreId::RESUMED || it.is_of_switchover());
-            if view.closed_by() == Some(RestoreId::STARTED) {
-                tracing::warn!(
-                    "the archive has not been read, and may lack the last commits of the run before"
-                );
-            }
-            if !is_owed || indexer.has_archived(view.point().progress) {
+            if !lacks_commits(indexer, view) {
+                if view.closed_by() == Some(RestoreId::STARTED) {
+                    tracing::warn!(
+                        "the archive has not been read, and may lack the last commits of the run before"
+                    );
+                }
                 break false;
             } else if waited >= FINISH_WITHIN || (indexer.is_stuck() && waited >= 2 * POLL_EVERY) {
                 let why = indexer.status(now.wall, view).problem.unwrap_or("it is too slow".into());
@@ -307,6 +307,17 @@ impl Indexing {
     pub fn next_deadline(&self) -> Option<Time> {
         self.leading.as_ref().map(|_| self.turn_at)
     }
+}
+
+/// Whether a stop would leave commits out of the archive. A cluster that is being restored has confirmed
+/// nothing new. Nor has one that never opened, but a store that is away may lack those of the run before.
+fn lacks_commits(indexer: &Indexer, view: &View) -> bool {
+    let is_owed = match view.closed_by() {
+        None | Some(RestoreId::RESUMED) => true,
+        Some(RestoreId::STARTED) => indexer.is_stuck(),
+        Some(other) => other.is_of_switchover(),
+    };
+    is_owed && !indexer.is_refused() && !indexer.has_archived(view.point().progress)
 }
 
 fn serve_requests(

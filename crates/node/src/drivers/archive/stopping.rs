@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use tidemark_archive::writer::{Progress, Serial};
+use tidemark_dpr::WallTime;
 
 use super::FINISH_WITHIN;
 
@@ -16,7 +17,7 @@ pub enum Verdict {
     Archived,
     /// The cluster has stopped, and its archive lacks some commits.
     Behind,
-    /// The cluster goes on, or its leader did not say.
+    /// The cluster goes on, or no leader has said that the archive is behind.
     Unknown,
 }
 
@@ -27,6 +28,9 @@ pub struct Stopping {
     /// An indexer, and its cut that will have all that this node's workers committed.
     until: Option<(u64, Serial)>,
     heard_at: Option<Instant>,
+    /// The time of the index's last entry when a leader said that it was behind. A new leader does not
+    /// know that at first, so only a later entry ends it.
+    behind_at: Option<WallTime>,
     verdict: Option<Verdict>,
 }
 
@@ -41,6 +45,11 @@ impl Stopping {
 
     pub fn handle_progress(&mut self, now: Instant, poll: u64, progress: Progress) {
         (self.heard_at, self.verdict) = (Some(now), None);
+        if progress.is_behind {
+            self.behind_at = self.behind_at.max(Some(progress.archived));
+        } else {
+            self.behind_at.take_if(|it| *it < progress.archived);
+        }
         if self.began.is_some_and(|(_, last_poll)| poll > last_poll) {
             let own = self.until.filter(|(indexer, _)| *indexer == progress.indexer);
             let &mut (_, cut) =
@@ -59,8 +68,12 @@ impl Stopping {
     pub fn poll(&mut self, now: Instant) -> Option<Verdict> {
         let (began, _) = self.began?;
         let Some(heard_at) = self.heard_at else { return Some(Verdict::Archived) };
-        let is_over = now - began >= FINISH_WITHIN || now - heard_at >= LEADER_WITHIN;
-        self.verdict.take().or(is_over.then_some(Verdict::Unknown))
+        let is_leaderless = now - heard_at >= LEADER_WITHIN;
+        let is_over = is_leaderless || now - began >= FINISH_WITHIN;
+        // A leader that still answers has a node of its own, which stops later.
+        let is_behind = is_leaderless && self.behind_at.is_some();
+        let unsaid = if is_behind { Verdict::Behind } else { Verdict::Unknown };
+        self.verdict.take().or(is_over.then_some(unsaid))
     }
 }
 
@@ -86,6 +99,7 @@ mod tests {
                     archived: Default::default(),
                     used,
                     is_stuck: false,
+                    is_behind: false,
                 },
             );
             stopping.poll(now)
