@@ -64,7 +64,14 @@ pub fn promote(args: PromoteArgs) -> anyhow::Result<()> {
             "Nothing has closed the old cluster, so keep it stopped. If its archive comes back, run \
              `tidemark promote URL --yes` on this one"
         );
-        last
+        match last {
+            backup::Opened::At(cut) => Some(cut),
+            backup::Opened::Torn => None,
+            backup::Opened::AsPrepared => {
+                println!("the standby is open, as the interrupted run had prepared it");
+                return Ok(());
+            }
+        }
     } else {
         let standby = Standby::find(&cluster, args.url.as_ref())?;
         let was_open = standby.has_opened_without_archive;

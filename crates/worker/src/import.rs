@@ -6,7 +6,7 @@
 //! A piece is a write like any other, with a version and a receipt, so it is taken only once.
 
 use tidemark_command::chain::{Role, Step};
-use tidemark_command::{Command, Reply};
+use tidemark_command::{Command, Reply, encode_command};
 use tidemark_dpr::WallTime;
 use tidemark_proto::{put_step, take_step};
 use tidemark_store::{Changes, Store};
@@ -51,20 +51,79 @@ impl<'a> Piece<'a> {
     }
 }
 
+/// Where a shard keeps a step's result, so that the next run of an interrupted command gets that, and the
+/// step runs once. The reply has one more byte: 1 after a result, and 0 if the key `permit` is absent.
+#[derive(Clone, Copy)]
+pub struct Once<'a> {
+    pub permit: &'a [u8],
+    /// A hash, with a field for each step.
+    pub results: &'a [u8],
+    pub number: u64,
+}
+
+impl Once<'_> {
+    /// Says whether `out` has its reply, so that the step must not run.
+    pub(super) fn recall(self, mut call: impl FnMut(&[&[u8]]) -> Reply, out: &mut Vec<u8>) -> bool {
+        if call(&[b"EXISTS", self.permit]) != Reply::Int(1) {
+            Reply::Int(0).encode(out);
+            out.push(0);
+        } else if let Reply::Bulk(result) =
+            call(&[b"HGET", self.results, &self.number.to_le_bytes()])
+        {
+            out.extend(result);
+            out.push(1);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// The step's result is in `out`, from `start` on.
+    pub(super) fn keep(
+        self,
+        mut call: impl FnMut(&[&[u8]]) -> Reply,
+        out: &mut Vec<u8>,
+        start: usize,
+    ) {
+        call(&[b"HSET", self.results, &self.number.to_le_bytes(), &out[start..]]);
+        out.push(1);
+    }
+}
+
+pub(super) fn call(
+    store: &mut Store,
+    changes: &mut Changes,
+    at: WallTime,
+    words: &[&[u8]],
+) -> Reply {
+    let (mut command, mut reply) = (Vec::new(), Vec::new());
+    encode_command(&mut command, words);
+    store.execute(Command::parse(&command).expect("that is a command").0, at, changes, &mut reply);
+    Reply::decode(&reply).expect("the store wrote it").0
+}
+
 /// The request with which a restore runs one step of a chain that its backup left unfinished. It is
 /// a write with an ordinary receipt, and its reply is the step's result. It runs as at `opened_at`, since
 /// the keys that its chain's check found may have expired by now. A closing has none, and runs by its shard's clock.
-pub fn encode_step(Step { command, role }: Step, opened_at: Option<WallTime>) -> Vec<u8> {
+pub fn encode_step(
+    Step { command, role }: Step,
+    opened_at: Option<WallTime>,
+    once: Option<Once>,
+) -> Vec<u8> {
     let mut request = STEP_MARK.to_vec();
-    put_step(&(role, opened_at), &mut request);
+    let once = once.map(|it| (it.permit, it.results, it.number));
+    put_step(&(role, opened_at, once), &mut request);
     request.extend_from_slice(command.as_bytes());
     request
 }
 
-pub(crate) fn decode_step(request: &[u8]) -> Option<(Step<'_>, Option<WallTime>)> {
+pub(crate) fn decode_step(
+    request: &[u8],
+) -> Option<(Step<'_>, Option<WallTime>, Option<Once<'_>>)> {
     let mut bytes = request.strip_prefix(&STEP_MARK)?;
-    let (role, opened_at): (Role, Option<WallTime>) = take_step(&mut bytes)?;
-    Some((Step { command: Command::parse(bytes).ok()?.0, role }, opened_at))
+    let (role, opened_at, once): (Role, _, Option<_>) = take_step(&mut bytes)?;
+    let once = once.map(|(permit, results, number)| Once { permit, results, number });
+    Some((Step { command: Command::parse(bytes).ok()?.0, role }, opened_at, once))
 }
 
 /// Whether only a restore may send this.
@@ -100,8 +159,6 @@ impl Import {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_command::{Command, encode_command};
-
     use super::*;
 
     #[test]

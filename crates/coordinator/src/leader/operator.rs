@@ -75,7 +75,11 @@ impl RestartTurn {
 /// Keeps a restore that is filling the cluster from opening it, since some of what it wrote is lost.
 pub fn disown_restore(cx: &mut Context) {
     if let Some(restore) = cx.view.restore.clone().filter(|it| it.is_filling) {
-        let id = RestoreId(restore.id.0.wrapping_add(1));
+        let mut id = RestoreId(restore.id.0.wrapping_add(1));
+        // Or notes that went with a shard would pass for those that its promotion had deleted.
+        if id.is_of_standby() {
+            id.0 &= !RestoreId(0).taken_over().0;
+        }
         cx.decide(Change::Restore(Restore { id, ..restore }));
     }
 }

@@ -6,14 +6,25 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_command::chain::{Course, Findings};
+use tidemark_command::chain::{Course, Findings, Step};
 use tidemark_command::shard_of;
 use tidemark_dpr::{ChainNumber, Receipts, ShardId, StepId, StepVerdict};
 
+use super::notes::StepNotes;
 use super::target::{Stop, Target};
 
-/// `shards` has what each of the backup's shards knew of chains.
-pub(super) fn settle(shards: &[Receipts], target: &mut Target) -> Result<(), Stop> {
+/// `shards` has what each of the backup's shards knew of chains. With `notes` it may be repeated,
+/// since the same results lead to the same steps in the same order.
+pub(super) fn settle(
+    shards: &[Receipts],
+    target: &mut Target,
+    notes: Option<&StepNotes>,
+) -> Result<(), Stop> {
+    let mut number = 0;
+    let mut run = |target: &mut Target, step: Step, opened_at| {
+        number += 1;
+        target.run_step(step, opened_at, notes.map(|it| it.once(step.slot(), number)))
+    };
     for (home, receipts) in ShardId::all(shards.len()).zip(shards) {
         let chains = receipts.chains();
         for (chain, record) in chains.records() {
@@ -26,7 +37,7 @@ pub(super) fn settle(shards: &[Receipts], target: &mut Target) -> Result<(), Sto
                 let result =
                     match shards[shard_of(step.slot(), shards.len()).index()].chains().check(id) {
                         StepVerdict::Repeat(result) => result.to_vec(),
-                        StepVerdict::New => target.run_step(step, Some(record.opened_at))?,
+                        StepVerdict::New => run(target, step, Some(record.opened_at))?,
                         StepVerdict::Stale => return Err(Stop::Unsettled(home, chain)),
                     };
                 course.advance(&result)?;
@@ -35,7 +46,7 @@ pub(super) fn settle(shards: &[Receipts], target: &mut Target) -> Result<(), Sto
                 let (mut reply, mut write) = (Vec::new(), Vec::new());
                 course.write_reply(&mut reply);
                 if let Some(step) = name.closing(&reply, target.uptime(), &mut write) {
-                    target.run_step(step, None)?;
+                    run(target, step, None)?;
                 }
             }
             course.describe_failure().inspect(|commands| report(commands));

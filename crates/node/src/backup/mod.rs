@@ -37,7 +37,7 @@ use tidemark_archive::{ArchiveError, CutLabel, Url};
 use tidemark_dpr::ShardId;
 
 pub use self::files::Manifest;
-pub use self::promote::{Standby, open_without_archive};
+pub use self::promote::{Opened, Standby, open_without_archive};
 pub use self::restore::restore;
 pub use self::shards::{
     abandon_restore, lost_shards, restore_shards, share_code, start_empty, unfinished_restore,

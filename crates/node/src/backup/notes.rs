@@ -2,8 +2,9 @@
 //!
 //! The [`Note`] tells `promote` what is followed, and whether the follower is at work. The rest lets the
 //! cluster open with neither follower nor archive: the source's code and open chains, and a [`Whole`]
-//! that is there only while the keys are exactly those of one cut.
+//! that is there only while the keys are exactly those of one cut, but for the steps in [`StepNotes`].
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use tidemark_command::{Reply, shard_of, slot_of};
 use tidemark_dpr::{ClusterId, Receipts, ShardId, WallTime};
 use tidemark_proto::RestoreId;
 use tidemark_store::{Changes, Store};
+use tidemark_worker::import::Once;
 
 use super::code::{Code, execute};
 use super::restore::Loaded;
@@ -73,11 +75,53 @@ impl Whole {
         Ok(whole.map(|it| CutLabel { number: it.number, time: it.time }))
     }
 
-    /// Call it before changing any key. Of two callers, only one gets true.
-    pub fn take(target: &mut Target) -> Result<bool, Stop> {
+    /// Call it before changing any key.
+    pub fn take(target: &mut Target) -> Result<(), Stop> {
         let (shard, key) = key_of(target, WHOLE);
-        let was_there = target.call(shard, &[b"DEL", &key])? == Reply::Int(1);
-        target.commit().map(|()| was_there)
+        target.call(shard, &[b"DEL", &key])?;
+        target.commit()
+    }
+}
+
+/// Two keys on each shard, by which the steps that end the saved chains run [once](Once).
+pub(super) struct StepNotes(Vec<[Vec<u8>; 2]>);
+
+impl StepNotes {
+    pub fn of(target: &mut Target) -> StepNotes {
+        let (cluster, shards, mut tags) = (target.cluster().0, target.shards(), BTreeMap::new());
+        let mut number = 0;
+        while tags.len() < shards {
+            let tag = format!("{{tidemark:standby:{cluster:032x}:{number}}}");
+            tags.entry(shard_of(slot_of(tag.as_bytes()), shards)).or_insert(tag);
+            number += 1;
+        }
+        let keys = |tag: String| ["permit", "results"].map(|it| format!("{tag}{it}").into_bytes());
+        StepNotes(tags.into_values().map(keys).collect())
+    }
+
+    pub fn permit(&self, target: &mut Target) -> Result<(), Stop> {
+        for (shard, [permit, _]) in ShardId::all(self.0.len()).zip(&self.0) {
+            let mut changes = Changes::default();
+            execute(&mut Store::new(0), &[b"SET", permit, b"1"], &mut changes)?;
+            target.write_effects(shard, &mut changes.seal().0)?;
+        }
+        target.flush()?;
+        target.commit()
+    }
+
+    pub fn once(&self, slot: u16, number: u64) -> Once<'_> {
+        let [permit, results] = &self.0[shard_of(slot, self.0.len()).index()];
+        Once { permit, results, number }
+    }
+
+    /// The saved chains go first, and one session's writes survive in order.
+    pub fn delete(self, target: &mut Target) -> Result<(), Stop> {
+        let (shard, chains) = key_of(target, CHAINS);
+        target.call(shard, &[b"DEL", &chains])?;
+        for (shard, [permit, results]) in ShardId::all(self.0.len()).zip(&self.0) {
+            target.call(shard, &[b"DEL", permit, results])?;
+        }
+        Ok(())
     }
 }
 

@@ -13,7 +13,7 @@ use tidemark_coordinator::STANDSTILL;
 use tidemark_dpr::{ClusterId, ShardId};
 use tidemark_proto::RestoreStep;
 
-use super::notes::{self, Note, Whole};
+use super::notes::{self, Note, StepNotes, Whole};
 use super::standby::{has_opened_without_archive, is_being_restored, require_no_other_mark};
 use super::target::{Stop, Target};
 use super::{BackupError, Progress, Source, follow};
@@ -188,18 +188,29 @@ fn require_silent_source(index: &Index) -> Result<(), BackupError> {
     Ok(())
 }
 
+/// What a standby that was opened without its archive has.
+pub enum Opened {
+    At(CutLabel),
+    Torn,
+    /// An earlier run had done all but open it, and has deleted the note of its cut.
+    AsPrepared,
+}
+
 /// Opens a standby with the keys that it has, and gives their cut. No mark is made, so nothing closes
-/// the source. If they are of no one cut it refuses, unless it `may_be_torn`, and then gives `None`.
+/// the source. If they are of no one cut it refuses, unless it `may_be_torn`.
 pub fn open_without_archive(
     cluster: &Cluster,
     may_close_source: bool,
     may_be_torn: bool,
-) -> Result<Option<CutLabel>, BackupError> {
+) -> Result<Opened, BackupError> {
     let mut visitor = Target::connect(cluster, None)?;
     let follower = as_follower(cluster, &mut visitor)?.filter(|it| it.id().is_of_standby());
     let mut follower = follower.ok_or(BackupError::NoStandby)?;
     if let Some(note) = Note::read(&mut follower).map_err(not_serving)? {
         require_no_objection(note.url, visitor.cluster(), may_close_source)?;
+    } else if follower.id() == follower.id().taken_over() {
+        complete(&mut follower, false).map_err(BackupError::partial)?;
+        return follower.finish().map(|()| Opened::AsPrepared);
     }
     if await_rest(&mut follower)?.is_none() && !may_be_torn {
         return Err(BackupError::Torn);
@@ -211,7 +222,7 @@ pub fn open_without_archive(
         return Err(BackupError::Torn);
     }
     complete(&mut target, cut.is_some()).map_err(BackupError::partial)?;
-    target.finish().map(|()| cut)
+    target.finish().map(|()| cut.map_or(Opened::Torn, Opened::At))
 }
 
 /// An archive that answers after all may show another standby's mark, or a source that serves.
@@ -257,18 +268,17 @@ fn await_rest(follower: &mut Target) -> Result<Option<CutLabel>, BackupError> {
     }
 }
 
-/// A step that was run before an interruption must not run again, so chains are ended only by whoever
-/// takes the [`Whole`]. With none open, that stays to the last, and the command can always be repeated.
+/// It may be interrupted anywhere, and run again.
 fn complete(target: &mut Target, is_whole: bool) -> Result<(), Stop> {
     if let Some(code) = notes::saved_code(target)? {
         code.restore(target)?;
     }
-    let chains = if is_whole { notes::saved_chains(target)? } else { Vec::new() };
-    if !chains.is_empty() {
-        if !Whole::take(target)? {
-            return Err(Stop::Replaced);
-        }
-        super::chains::settle(&chains, target)?;
+    let steps = StepNotes::of(target);
+    if is_whole && !notes::saved_chains(target)?.is_empty() {
+        steps.permit(target)?;
+        // They are read again, since another run may have ended them and deleted their results.
+        super::chains::settle(&notes::saved_chains(target)?, target, Some(&steps))?;
     }
+    steps.delete(target)?;
     notes::delete_all(target)
 }

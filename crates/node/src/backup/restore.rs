@@ -100,7 +100,7 @@ impl Loaded {
     /// Gives the cluster its scripts and functions, and ends the unfinished chains.
     pub fn complete(&mut self, target: &mut Target) -> Result<(), Stop> {
         Code::in_stores(&mut self.code)?.restore(target)?;
-        super::chains::settle(&self.chains, target)
+        super::chains::settle(&self.chains, target, None)
     }
 }
 

@@ -13,7 +13,7 @@ use tidemark_command::{Database, Reply, encode_command, shard_of};
 use tidemark_dpr::{ChainNumber, ClusterId, NodeId, Session, SessionId, ShardId, Time, WallTime};
 use tidemark_proto::{Point, Restore, RestoreId, RestoreStep, Trust, View};
 use tidemark_store::{ExportedKey, Store};
-use tidemark_worker::import::{Piece, encode_step};
+use tidemark_worker::import::{Once, Piece, encode_step};
 
 use super::BackupError;
 use crate::Cluster;
@@ -356,11 +356,19 @@ impl Target {
     }
 
     /// Runs a step of a chain, and gives its result.
-    pub fn run_step(&mut self, step: Step, opened_at: Option<WallTime>) -> Result<Vec<u8>, Stop> {
-        Ok(self
-            .run(shard_of(step.slot(), self.shards), &encode_step(step, opened_at))?
-            .replies
-            .into_vec())
+    pub fn run_step(
+        &mut self,
+        step: Step,
+        opened_at: Option<WallTime>,
+        once: Option<Once>,
+    ) -> Result<Vec<u8>, Stop> {
+        let request = encode_step(step, opened_at, once);
+        let mut result = self.run(shard_of(step.slot(), self.shards), &request)?.replies.into_vec();
+        // Another run of the command has ended every chain, and deleted the results.
+        if once.is_some() && result.pop() != Some(1) {
+            return Err(Stop::Replaced);
+        }
+        Ok(result)
     }
 
     pub fn uptime(&mut self) -> Duration {

@@ -14,7 +14,7 @@ use super::refusals::{RunRefusal, Undone};
 use super::{Shard, VersionUndo};
 use crate::budget::Budget;
 use crate::copies::Allowance;
-use crate::import::{Piece, decode_step};
+use crate::import::{Piece, call, decode_step};
 use crate::run::{Pending, Run};
 
 impl Shard {
@@ -307,8 +307,14 @@ impl Shard {
 
     #[cold]
     fn import(&mut self, now: Now, piece: &[u8], out: &mut Vec<u8>) {
-        if let Some((step, opened_at)) = decode_step(piece) {
-            return self.import_step(opened_at.unwrap_or(now.wall), step, out);
+        if let Some((step, opened_at, once)) = decode_step(piece) {
+            let (at, start) = (opened_at.unwrap_or(now.wall), out.len());
+            let Some(once) = once else { return self.import_step(at, step, out) };
+            if !once.recall(|it| call(&mut self.store, &mut self.changes, at, it), out) {
+                self.import_step(at, step, out);
+                once.keep(|it| call(&mut self.store, &mut self.changes, at, it), out, start);
+            }
+            return;
         }
         let piece = Piece::decode(piece).expect("it has been checked");
         let import = self.import.get_or_insert_default();
