@@ -309,14 +309,11 @@ impl Indexing {
     }
 }
 
-/// Whether a stop would leave commits out of the archive. A cluster that is being restored has confirmed
-/// nothing new. Nor has one that never opened, but a store that is away may lack those of the run before.
+/// Whether a stop would leave commits out of the archive. A cluster that is being restored, or never
+/// opened, has confirmed nothing new.
 fn lacks_commits(indexer: &Indexer, view: &View) -> bool {
-    let is_owed = match view.closed_by() {
-        None | Some(RestoreId::RESUMED) => true,
-        Some(RestoreId::STARTED) => indexer.is_stuck(),
-        Some(other) => other.is_of_switchover(),
-    };
+    let is_owed =
+        view.closed_by().is_none_or(|it| it == RestoreId::RESUMED || it.is_of_switchover());
     is_owed && !indexer.is_refused() && !indexer.has_archived(view.point().progress)
 }
 
