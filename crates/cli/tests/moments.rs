@@ -120,6 +120,8 @@ fn a_lost_object_is_named_and_leaves_the_new_cluster_empty_and_open() {
 fn a_reader_that_goes_on_after_its_last_whole_cut_gets_each_change_once_through_a_crash() {
     let flags = "--shards 2 --workers 2";
     let (mut source, url) = archiving(flags, None);
+    // An archive that began after the crash would have the first writes only in its snapshots.
+    eventually("a cut", || source.status().0["archive"]["cut"].is_u64());
     let (mut after, mut values) = (0, Vec::new());
     for round in 0..2 {
         let words = format!("changes {url} --after {after} --match gold --follow");
