@@ -1,0 +1,54 @@
+# 1080. What independent testers found in 0.4.0, and in its fixes
+
+## The hunt in 0.4.0
+
+Three testers had the code, the promises and the list of known bugs. They found 14 more.
+
+| Part | Finds |
+| --- | --- |
+| The core | A800, E801 |
+| The libraries | A810, B814, D811, D813, D815, E812 |
+| The operator's tools | D820, D821, D823, D825, E822, E824 |
+
+The tester of the core also checked records of clients' requests against the promises, in 23 shapes of cluster and fault. None showed a new loss.
+One shape, with flickering links, two hops and a hunted leader, never came to a verdict, probably since the machine was starved. The checker was not run on the fixed code.
+[The patch](1080a-promise-check.patch) has the changes to it.
+
+## The hunt in the fixes
+
+Each group of fixes went to a tester who had not written it. About half of these finds were new bugs, which no test of the fix had shown.
+
+| Fixes | The fix caused it | The fix had missed it |
+| --- | --- | --- |
+| Mirrors, pops and names | E900, D901, D903 | B902, E904 |
+| An attempt's last moment, and stock clients | D910, E911, E912 | A913 |
+| The archive | D921, A925, B923 | A920, E922, E924, D926 |
+| Users, the import and the libraries | A937, C930, C933, D934, B936 | A935, C931, C932, C938 |
+
+The new bugs have one thing in common: a fix added a wait or a record, and was tried only where that is small. A large job, a tight disk, a long queue or a distant store broke it.
+The fixes of these finds have met no new tester.
+
+## Changed tests
+
+The same testers read the tests that the fixes changed. They called the rest as strict, or had no time for them.
+
+| Test | Their verdict | What followed |
+| --- | --- | --- |
+| The cases of B601, E602, B630 and B632, deleted for Rust tests | Narrower | Put back |
+| The cases of D703, D720, B654, B656, D670, D672, E657 and E679, likewise | Narrower, since no real process runs | Left out, for CI's time |
+| The case of D671 | Its replacement hid D926 | See D926 |
+| The entry that wakes without its lease, in `two_hops.rs` | No longer showed that its scene was reached | It does again |
+| B642's Go test | Lacked the empty error | Added |
+| `its_backlog_is_refused_since_it_would_drop_the_rest_of_a_pipeline` | Deleted with no replacement | Its scene was node-redis writing on the session port without a session, which is now refused |
+| `another_cluster_and_an_earlier_state_of_this_one_change_nothing` | No longer reaches the refusal after a rewind | Only the writer's own test does |
+| `replies_marked_by_an_earlier_one_are_caught` | A new scene for the same planted bug | Kept |
+
+Nobody else has checked four later changes, each of which only sets a scene and alters no assertion:
+
+- Two of the libraries' scenarios first write to the worker, since a native client's first write there now takes two attempts.
+- The reader of changes that goes through a crash waits for the archive's first cut.
+- The old cluster that is down at a promotion has been written to.
+
+## What the fixes cost
+
+Nothing was timed. A request is six bytes longer, a read on a mirrored shard takes a part, and a durable pop needs a claim. Go's cancellable writes are no longer pipelined ([1032](1032-the-go-library-gives-up-safely.md)).
