@@ -123,7 +123,7 @@ impl Moves {
                 let (from, target) = (layout.owner(shard), layout.worker_on(to, shard));
                 let has_room = match is_needed(from.node) {
                     _ if is_draining(from.node) => true,
-                    true => levels.fit(shard, target),
+                    true => levels.fit_barely(shard, target),
                     false => levels.allow(shard, from, target) && fits.iter().all(|it| it(shard)),
                 };
                 has_room && may_move(cx, now, shard, to)

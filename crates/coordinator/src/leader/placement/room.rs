@@ -126,6 +126,11 @@ impl Levels<'_> {
         self.of(to, self.size(shard)) <= 1.0 - MARGIN
     }
 
+    /// The same with no margin, for a shard that is of no use where it is.
+    pub fn fit_barely(&self, shard: ShardId, to: WorkerId) -> bool {
+        self.of(to, self.size(shard)) <= 1.0
+    }
+
     /// The largest shard that can leave `from`, and where to: a worker of the same node if one would stay
     /// roomy, since nothing is then copied, and otherwise the lowest.
     fn relief(
