@@ -405,6 +405,7 @@ measured and which only argued. Numbers are grouped by subject, so some are unus
 | 1051 | [Sealed outcomes](1051-sealed-outcomes.md) |
 | 1060 | [The libraries' connections, under forks, TLS and slow links](1060-the-libraries-connections.md) |
 | 1070 | [What a small disk reserves, and when it compacts](1070-what-a-small-disk-reserves.md) |
+| 1080 | [What independent testers found in 0.4.0, and in its fixes](1080-what-the-testers-found.md) |
 
 ## Bugs
 
@@ -787,6 +788,11 @@ out of service, and E breaks another promise. Those that are still open are also
 | C697 | [A user who may read an order's key, and guesses its steps, can learn their replies](bug-C697-an-orders-key-shows-balances-that-its-reader-may.md) |
 | C698 | [A password in an etcd URL reaches the log, `status` and the page](bug-C698-a-password-in-an-etcd-url-reaches-the-log.md) |
 | C699 | [A slip in the config logs a secret](bug-C699-a-slip-in-the-config-logs-a-secret.md) |
+| C930 | [An older edit brings a deleted user back on every node](bug-C930-an-older-edit-brings-a-deleted-user-back.md) |
+| C931 | [A deleted user's connection stays at a node that was cut off](bug-C931-a-deleted-users-connection-stays-at-a-node-that-was-cut-off.md) |
+| C932 | [`ACL DELUSER` is confirmed without a node that has just joined](bug-C932-deluser-is-confirmed-without-a-node-that-has-just-joined.md) |
+| C933 | [`up` keeps the old password behind a link that is switched](bug-C933-up-keeps-the-old-password-behind-a-switched-link.md) |
+| C938 | [A crash just after `ACL DELUSER` keeps it from a stopped node](bug-C938-a-crash-after-deluser-keeps-it-from-a-stopped-node.md) |
 | D1a | [Some shards were never compacted](bug-D1a-shards-never-compacted.md) |
 | D1b | [A copy that stalled at times missed every snapshot, and filled its disk](bug-D1b-stalling-copy-never-compacted.md) |
 | D1c | [Every rollback abandoned a snapshot](bug-D1c-rollback-abandons-snapshot.md) |
@@ -1207,6 +1213,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | A880 | [A job that nobody was given is lost if its pop's gateway and its shard fail together](bug-A880-a-job-is-lost-with-its-gateway-and-its-shard.md) |
 | A913 | [A Go write that was given up runs late, while other callers take their replies](bug-A913-a-go-write-that-was-given-up-runs-while-others-take-replies.md) |
 | A920 | [`promote` closes a serving cluster unasked when one reply of the store is late](bug-A920-promote-takes-a-late-reply-for-silence.md) |
+| A925 | [An interrupted `promote --archive-is-lost` tears a standby that was whole](bug-A925-an-interrupted-promotion-tears-a-standby.md) |
+| A935 | [An import from a replica judges deadlines by the wrong clock](bug-A935-an-import-from-a-replica-judges-deadlines-by-the-wrong-clock.md) |
 | A937 | [Under uvloop a cancelled pop takes a job, and a call whose connection breaks hangs](bug-A937-under-uvloop-a-cancelled-pop-takes-a-job.md) |
 | B382 | [A running coordinator commits what an old disk lacks](bug-B382-a-running-coordinator-commits-what-an-old-disk-lacks.md) |
 | E380 | [A pipeline times out while its writes wait for a copy](bug-E380-a-paced-command-times-out-after-the-faults.md) |
@@ -1232,6 +1240,9 @@ out of service, and E breaks another promise. Those that are still open are also
 | B655 | [`changes --to` gives part of its span](bug-B655-changes-up-to-a-time-that-is-not-archived.md) |
 | B656 | [One wrong clock freezes every later cut's time, so `--at` gives old data](bug-B656-one-wrong-clock-spoils-the-archive-for-good.md) |
 | B814 | [C#'s `Run` says "not sent" of an action whose debit runs](bug-B814-run-says-not-sent-of-a-debit-that-runs.md) |
+| B902 | [A switchover to a clock that is ahead ends names early](bug-B902-a-switchover-to-a-clock-that-is-ahead-ends-names-early.md) |
+| B923 | [A switchover after `promote --archive-is-lost` claims writes that the standby lacks](bug-B923-a-switchover-claims-what-the-standby-lacks.md) |
+| B936 | [Removing a password beside another edit says that there is none](bug-B936-removing-a-password-beside-another-edit-says-there-is-none.md) |
 | D340 | [A full link looks like a dead machine under a short lease](bug-D340-full-link-under-a-short-lease.md) |
 | D605 | [The leader's machine loses one path and then dies, and the other two stop for good](bug-D605-a-leaders-machine-that-dies-by-halves-stops-the.md) |
 | D606 | [One cut between two zones piles every shard on the third, and all writes get `OOM`](bug-D606-a-cut-between-two-zones-piles-every-shard-on.md) |
@@ -1283,8 +1294,12 @@ out of service, and E breaks another promise. Those that are still open are also
 | D825 | [A bad disk under other shards keeps `restore --shards` from opening the cluster](bug-D825-a-full-disk-under-other-shards.md) |
 | D890 | [One dead shard holds up all of an asyncio or TypeScript service's calls](bug-D890-a-dead-shard-holds-up-asyncio-and-typescript.md) |
 | D901 | [Durable consumers cannot work off a queue on a tight disk](bug-D901-durable-pops-jam-on-a-tight-disk.md) |
+| D903 | [A job that is seconds on its way is never delivered](bug-D903-a-job-that-is-seconds-on-its-way-is-never-delivered.md) |
 | D910 | [A queue of over a lease makes a third of all writes time out](bug-D910-a-queue-of-over-a-lease-makes-writes-time-out.md) |
 | D921 | [With a distant store, every clean stop takes ten seconds and exits with 1](bug-D921-a-clean-stop-never-catches-up-with-a-distant-store.md) |
+| D926 | [A small archive that is full may stay full](bug-D926-a-small-full-archive-stays-full.md) |
+| D934 | [A node that has taken `default`'s next password cannot start again](bug-D934-a-node-with-defaults-next-password-cannot-start.md) |
+| D940 | [A shard stays on a node that nobody reaches, though it fits](bug-D940-a-shard-stays-on-a-node-that-nobody-reaches.md) |
 | E570 | [After a rollback, a sound copy can be called damaged](bug-E570-sound-copy-called-damaged.md) |
 | E500 | [A run of short pauses gives `CLUSTERDOWN` too soon](bug-E500-short-pauses-add-up-to-clusterdown.md) |
 | E602 | [A clock that is set back lets a token lose more than a second](bug-E602-a-clock-that-is-set-back-lets-a-token.md) |
@@ -1323,5 +1338,8 @@ out of service, and E breaks another promise. Those that are still open are also
 | E840 | [A claimant that lost a race for the store waits, though nobody leads](bug-E840-a-claimant-that-lost-a-race-waits-though-nobody-leads.md) |
 | E860 | [A shard that moves just as its node comes back leaves a gap in the archive](bug-E860-a-move-just-after-a-restart-leaves-a-gap.md) |
 | E900 | [A durable blocking pop cannot take a large job](bug-E900-a-durable-pop-cannot-take-a-large-job.md) |
+| E904 | [Chains of small elements that delete one key pass the memory limit](bug-E904-chains-of-small-elements-pass-the-memory-limit.md) |
 | E911 | [One Go caller's deadline leaves other callers' writes in doubt for good](bug-E911-one-go-callers-deadline-leaves-others-in-doubt.md) |
 | E912 | [A fresh order is too old in a socket that is never empty](bug-E912-a-fresh-order-is-too-old-in-a-socket-that-is-never-empty.md) |
+| E922 | [A clean stop exits with 0 without its archive, if the last leader has stepped down](bug-E922-a-stop-without-a-leader-exits-with-0.md) |
+| E924 | [Under a leader that began during an outage of the store, `drain` leaves a gap in the archive](bug-E924-a-drain-under-a-new-leader-leaves-a-gap.md) |
