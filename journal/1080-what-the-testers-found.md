@@ -22,8 +22,9 @@ Each group of fixes went to a tester who had not written it. About half of these
 | --- | --- | --- |
 | Mirrors, pops and names | E900, D901, D903 | B902, E904 |
 | An attempt's last moment, and stock clients | D910, E911, E912 | A913 |
-| The archive | D921, A925, B923 | A920, E922, E924, D926 |
+| The archive | D921, A925, B923 | A920, E922, E924, D926, E927 |
 | Users, the import and the libraries | A937, C930, C933, D934, B936 | A935, C931, C932, C938 |
+| Broken paths, copies and small disks | D940 | E941 |
 
 The new bugs have one thing in common: a fix added a wait or a record, and was tried only where that is small. A large job, a tight disk, a long queue or a distant store broke it.
 The fixes of these finds have met no new tester.
@@ -34,16 +35,18 @@ The same testers read the tests that the fixes changed. They called the rest as 
 
 | Test | Their verdict | What followed |
 | --- | --- | --- |
-| The cases of B601, E602, B630 and B632, deleted for Rust tests | Narrower | Put back |
-| The cases of D703, D720, B654, B656, D670, D672, E657 and E679, likewise | Narrower, since no real process runs | Left out, for CI's time |
+| The cases of B601, E602, E609, B630, B632, D706 and D821, deleted for Rust tests | Narrower | Put back |
+| The cases of D611, D703, D707, D720, B654, B656, D670, D672, E657 and E679, likewise | Narrower, since no real process runs | Left out, for CI's time |
 | The case of D671 | Its replacement hid D926 | See D926 |
 | The entry that wakes without its lease, in `two_hops.rs` | No longer showed that its scene was reached | It does again |
 | B642's Go test | Lacked the empty error | Added |
 | `its_backlog_is_refused_since_it_would_drop_the_rest_of_a_pipeline` | Deleted with no replacement | Its scene was node-redis writing on the session port without a session, which is now refused |
 | `another_cluster_and_an_earlier_state_of_this_one_change_nothing` | No longer reaches the refusal after a rewind | Only the writer's own test does |
+| `a_shard_that_cannot_move_is_not_loaded_again_and_again` | The same checks, but the spare's disk is slow where it hung | A disk that hangs is now avoided, so that scene cannot be set. No story counts the loads then |
 | `replies_marked_by_an_earlier_one_are_caught` | A new scene for the same planted bug | Kept |
 
-Nobody else has checked four later changes, each of which only sets a scene and alters no assertion:
+Nobody else has checked the tests that changed with the fixes of these finds: Go's test of an abandoned write, and those of `access/ledger.rs`.
+Nor four changes that only set a scene, and alter no assertion:
 
 - Two of the libraries' scenarios first write to the worker, since a native client's first write there now takes two attempts.
 - The reader of changes that goes through a crash waits for the archive's first cut.

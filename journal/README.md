@@ -1343,3 +1343,5 @@ out of service, and E breaks another promise. Those that are still open are also
 | E912 | [A fresh order is too old in a socket that is never empty](bug-E912-a-fresh-order-is-too-old-in-a-socket-that-is-never-empty.md) |
 | E922 | [A clean stop exits with 0 without its archive, if the last leader has stepped down](bug-E922-a-stop-without-a-leader-exits-with-0.md) |
 | E924 | [Under a leader that began during an outage of the store, `drain` leaves a gap in the archive](bug-E924-a-drain-under-a-new-leader-leaves-a-gap.md) |
+| E927 | [A stop can exit with 0 though the archive is behind, if the cluster never opened or its index is refused](bug-E927-a-stop-can-exit-with-0-though-the-archive-is-behind.md) |
+| E941 | [Without etcd, the coordinator's zone confirms writes alone if it is cut from the others one by one](bug-E941-without-etcd-a-half-failed-zone-confirms-writes-alone.md) |

@@ -8,4 +8,4 @@
 
 **Fix.** A copy that is loaded or opened drops the staged blocks that its committed snapshot has replaced (`Index::drop_replaced`). So it files no more than the reserve counts. [1070](1070-what-a-small-disk-reserves.md) has the other designs.
 
-**Cost.** One more plan when a copy opens after a crash. **Test.** `blocks_that_a_snapshot_has_replaced_are_not_filed_again_after_a_crash`.
+**Cost.** One more plan when a copy opens after a crash. **Test.** `blocks_that_a_snapshot_has_replaced_are_not_filed_again_after_a_crash`. On real processes, the case of D706.

@@ -10,4 +10,4 @@
 
 A failed restore does not open the cluster by itself. Clients would see an empty shard, which the operator has not accepted, and a second run would overwrite their writes. The backup's size is still not compared with the room beforehand, since the leader knows no disk's room ([D820](bug-D820-a-drain-fills-the-other-disks.md)).
 
-**Cost.** `accept lost-shards --yes` now also ends a restore of some shards that is still running. **Test.** `a_restore_that_cannot_finish_is_given_up_and_the_other_shards_serve_again`.
+**Cost.** `accept lost-shards --yes` now also ends a restore of some shards that is still running. **Test.** `a_restore_that_cannot_finish_is_given_up_and_the_other_shards_serve_again`. On real processes, the case of D821.

@@ -10,4 +10,4 @@
 
 **Cost.** A few bytes in each echo.
 
-**Test.** `it_keeps_to_a_coordinators_lease_if_that_is_shorter_than_its_own`.
+**Test.** `it_keeps_to_a_coordinators_lease_if_that_is_shorter_than_its_own`. On real processes, the case of E609.
