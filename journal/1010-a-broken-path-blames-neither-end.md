@@ -26,7 +26,7 @@ A review proposed that owners and new copies go only to the core, and that no an
 | One end of a path | Both ends of a lone path, if gateways miss both and there is room | The other end's gateway would need a tunnel for as long as the cut lasts |
 | New copies only in the core | Wherever their owner reaches, the core first | With three machines, the one that is left out is the only place for a third copy |
 | A silence that no standby confirms is no loss | It is one after 1.2 s without any answer, if most witnesses still answer | The last zone must go on once the others have no live machine, and with them no standby. That would need an operator's order otherwise |
-| A leader in the faulty zone gives way | Only if a standby hears more, as before | Its workers' paths do not hinder it, and its successor would have to find the table out again |
+| A leader in the faulty zone gives way | Only if a standby hears more, as before. That was too little ([D830](bug-D830-a-leader-in-the-faulty-zone-keeps-the-lead.md)) | Its workers' paths do not hinder it, and its successor would have to find the table out again |
 
 The fourth is safe for a fault of one zone. If the leader hears any machine outside its own, the roll call gets through. If it hears none, it has no majority of witnesses.
 It is not safe after a zone is gone, if nothing passes between the other two and one of them has most witnesses. No observer in that zone can tell this from a second loss.

@@ -661,7 +661,8 @@ fn outliving_a_zone(
     nodes.sort_by_key(|node| !current.contains(node));
     let most = current.len().max(wanted.len());
     // It may be enough to leave some out, as while only some of the newcomers have the record.
-    [None].into_iter().chain(unheard.map(Some)).find_map(|node| {
+    let none = (!planted("take the newcomers as they are ready")).then_some(None);
+    none.into_iter().chain(unheard.map(Some)).find_map(|node| {
         let is_new_zone = |node: &NodeId| nodes.iter().all(|&it| !zones.are_shared(it, *node));
         nodes.extend(node.filter(is_new_zone));
         let voters = zones.choose_voters(nodes.iter().copied(), most);

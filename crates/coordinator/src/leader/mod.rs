@@ -585,7 +585,8 @@ impl Leader {
         let (health, facts) = cx.health_and_facts(now);
         let marks = &publisher.marks;
         health.absences.are_witnesses_prompt =
-            marks.witnesses.are_prompt(now, &marks.stored().witnesses);
+            marks.witnesses.are_prompt(now, &marks.stored().witnesses)
+                || planted("a leader with no majority finds nodes gone");
         health.review(facts);
         survey::call_roll(cx, now, links);
         commits.count_connections(cx, links);

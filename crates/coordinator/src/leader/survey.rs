@@ -3,13 +3,14 @@
 //! A leader that hears most nodes may still be cut from those that hold a shard's copies, or from the
 //! witnesses. While that keeps a shard from committing, it asks the standbys whether they hear more.
 //! So it does if it loses most nodes' large packets, or cannot reach its store, since a standby may have the same fault.
+//! If it commits, but its own zone's fault idles too many nodes, it asks whether a standby hears all outside that zone.
 //! The question and the answer go by way of workers, since the cut may be between the coordinators.
 //! The lead only ever passes this way to one that does better, so it cannot go round in a circle.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_dpr::probe::planted;
+use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, Time};
 use tidemark_proto::{CoordinatorToNode, Links, RollCall, Survey};
 
@@ -26,6 +27,8 @@ const MAX_NODES_ASKED_THROUGH: usize = 16;
 const MAX_NODES_CALLED_THROUGH: usize = 6;
 /// A standby that has not answered for this long no longer hears more.
 const ANSWER_LASTS: Duration = Duration::from_millis(700);
+/// The leader goes on blaming its zone through a gap this long, as when a node that it does not hear gets one word through.
+const BLAME_LASTS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Surveys {
@@ -34,6 +37,8 @@ pub(super) struct Surveys {
     /// Whether commits wait for a store that has stopped answering it. That may be so for every coordinator.
     pub awaits_write: bool,
     ask_at: Time,
+    /// The nodes outside the leader's zone, with when it last blamed that zone.
+    better_core: Option<(Vec<NodeId>, Time)>,
     /// By standby, when the first and the last of a run of answers arrived.
     answers: BTreeMap<NodeId, (Time, Time)>,
 }
@@ -56,28 +61,45 @@ impl Surveys {
         let nodes: Vec<NodeId> = layout.nodes.keys().copied().collect();
         let mut heard = nodes_heard(signs, now, settings.grace());
         heard.retain(|node| layout.nodes.contains_key(node));
-        // The loss of fewer nodes than there are copies is mended by a failover.
-        let hears_enough = nodes.len() - heard.len() < settings.copies
+        // The loss of fewer nodes than there are copies is mended by a failover. But one that a standby hears is not
+        // lost, and the same fault may keep the other copies apart.
+        let is_any_unheard = nodes.iter().any(|&it| cx.health.absences.is_heard_elsewhere(now, it))
+            && !planted("a failover mends any one silence");
+        let hears_enough = (nodes.len() - heard.len() < settings.copies && !is_any_unheard)
             || (cx.in_service().count() == settings.shards && can_commit(cx, marks, now));
         let is_cut_off = cx.health.probes.is_leader_cut_off()
             && !planted("a leader that can commit asks no standby");
         let minds_store = !planted("a leader keeps the lead without its store");
         let (lacks_store, awaits_write) =
             (self.lacks_store && minds_store, self.awaits_write && minds_store);
-        if hears_enough && !is_cut_off && !lacks_store && !awaits_write {
-            return self.answers.clear();
+        let (cluster, mut surveys) = (cx.view.cluster, Vec::new());
+        if !hears_enough || is_cut_off || lacks_store || awaits_write {
+            let is_whole =
+                |&&node: &&NodeId| !(is_cut_off && cx.health.probes.has_lost_probe(node));
+            let heard = heard.iter().filter(is_whole).count();
+            surveys.push(Survey { cluster, nodes, heard, lacks_store, awaits_write });
         }
-        let whole =
-            heard.iter().filter(|&&node| !(is_cut_off && cx.health.probes.has_lost_probe(node)));
-        let survey = Survey {
-            cluster: cx.view.cluster,
-            nodes,
-            heard: whole.count(),
-            lacks_store,
-            awaits_write,
-        };
-        let through = heard.iter().filter_map(|&node| cx.roster.links_to(node).pop());
-        links.broadcast(through.take(MAX_NODES_ASKED_THROUGH), &CoordinatorToNode::Survey(survey));
+        if let Some(nodes) = self.better_core(cx, now)
+            && let Some(all_but_one) = nodes.len().checked_sub(1)
+            && !(lacks_store || awaits_write)
+        {
+            reached("coordinator: blames its own zone");
+            surveys.push(Survey { cluster, nodes, heard: all_but_one, lacks_store, awaits_write });
+        }
+        if surveys.is_empty() {
+            self.answers.clear();
+        }
+        for survey in surveys.into_iter().map(CoordinatorToNode::Survey) {
+            let through = heard.iter().filter_map(|&node| cx.roster.links_to(node).pop());
+            links.broadcast(through.take(MAX_NODES_ASKED_THROUGH), &survey);
+        }
+    }
+
+    fn better_core(&mut self, cx: &Context, now: Time) -> Option<Vec<NodeId>> {
+        let fresh = cx.verdicts(now).better_core(cx.config.node).map(|nodes| (nodes, now));
+        let last = self.better_core.take().filter(|&(_, at)| now - at < BLAME_LASTS);
+        self.better_core = fresh.or(last);
+        self.better_core.as_ref().map(|(nodes, _)| nodes.clone())
     }
 
     pub fn handle_hears_more(&mut self, now: Time, standby: NodeId) {

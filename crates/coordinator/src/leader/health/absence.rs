@@ -82,6 +82,12 @@ impl Absences {
         self.silences.contains_key(&node)
     }
 
+    /// Whether it is silent, and a standby has just heard it.
+    pub fn is_heard_elsewhere(&self, now: Time, node: NodeId) -> bool {
+        let is_fresh = |&at: &Time| now - at <= ANSWER_WITHIN;
+        self.silences.get(&node).is_some_and(|it| it.hearers.values().any(is_fresh))
+    }
+
     pub(super) fn is_gone(&self, now: Time, node: NodeId) -> bool {
         let is_old = |&at: &Time| now - at > ANSWER_WITHIN;
         self.silences.get(&node).is_some_and(|it| {

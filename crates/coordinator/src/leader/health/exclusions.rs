@@ -15,7 +15,7 @@ use super::facts::Facts;
 use super::paths::Paths;
 
 /// The two ends of one path.
-const MAX_AVOIDED: usize = 2;
+pub(super) const MAX_AVOIDED: usize = 2;
 
 /// From the weakest reason to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -134,6 +134,11 @@ impl Exclusions {
 
     pub fn of(&self, node: NodeId) -> Option<Exclusion> {
         self.granted.get(&node).map(|it| it.0)
+    }
+
+    /// Whether it is the end to leave out of some broken path, even if there is no room to.
+    pub(super) fn covers(&self, node: NodeId) -> bool {
+        self.cover.contains(&node) && self.until.contains_key(&node)
     }
 
     /// How long it has been [needed](Exclusion::Needed).

@@ -39,7 +39,7 @@ use self::ailing::Ailments;
 pub(super) use self::ailing::NOTABLE_LAG_BYTES;
 use self::evidence::Excuse;
 pub(super) use self::exclusions::Exclusion;
-use self::exclusions::{Circumstances, Exclusions};
+use self::exclusions::{Circumstances, Exclusions, MAX_AVOIDED};
 pub(super) use self::facts::Facts;
 use self::paths::{Ends, Paths};
 use self::probes::LostProbes;
@@ -243,6 +243,31 @@ impl Verdicts<'_> {
                 && !self.is_lost(it)
                 && !planted("a zone that cannot be reached is lost")
         })
+    }
+}
+
+/// Whether the fault is in the leader's own zone.
+impl Verdicts<'_> {
+    /// The running nodes outside the leader's zone, if it would be better to have just those.
+    ///
+    /// The nodes that it does not hear are in no cover, so they add to those that are left out. A fault of another zone
+    /// cannot idle more nodes than that zone has. So the successor, which hears all of these, does not give way in turn.
+    pub fn better_core(self, leader: NodeId) -> Option<Vec<NodeId>> {
+        let (Facts { now, view, .. }, Health { absences, paths, .. }) = (self.facts, self.health);
+        let nodes = || view.layout.nodes.keys().copied().filter(|&it| !self.facts.is_draining(it));
+        let is_unheard = |node| absences.is_heard_elsewhere(now, node);
+        if !nodes().any(is_unheard) || planted("a leader in the faulty zone stays") {
+            return None;
+        }
+        let running =
+            Vec::from_iter(nodes().filter(|&it| !absences.is_silent(it) || is_unheard(it)));
+        let is_idle = |&&it: &&NodeId| is_unheard(it) || self.health.exclusions.covers(it);
+        let turns = view.zones.in_turns(nodes());
+        let largest_zone = turns.iter().map(|(turn, _)| turn + 1).max().unwrap_or_default();
+        let is_near = |node| node == leader || view.zones.are_shared(node, leader);
+        let is_to_blame = running.iter().filter(is_idle).count() > largest_zone.max(MAX_AVOIDED)
+            && paths.all(now).all(|((from, to), _)| is_near(from) || is_near(to));
+        is_to_blame.then(|| running.into_iter().filter(|&it| !is_near(it)).collect())
     }
 }
 

@@ -360,7 +360,9 @@ impl Placer {
             && cx.view.settings.copies > 1
             && verdicts.has_well_copy(shard);
         // Its owner may have a second copy only on a node that the leader does not hear, and would wait for ever.
-        let is_stuck = verdicts.is_stranded(shard) && !may_enter_service(cx, now, shard, true);
+        let is_stuck = verdicts.is_stranded(shard)
+            && !may_enter_service(cx, now, shard, true)
+            && !planted("a loaded shard waits for a copy that is not heard");
         if stage == Some(&Stage::Loaded) && is_up && has_sat_out && !is_last_resort && !is_stuck {
             // Until the fence, an owner that was given up on may still answer reads under its lease.
             let frontier = &cx.view.frontier;

@@ -32,7 +32,7 @@ fn slow_down(world: &mut World, host: Host, each_way_ms: u64) {
 }
 
 /// Whether every shard serves, on a worker that is up, and commits over the next two seconds.
-fn does_all_commit(world: &mut World) -> bool {
+pub(super) fn does_all_commit(world: &mut World) -> bool {
     let before: Vec<_> = status(world).shards.iter().map(|shard| shard.committed).collect();
     play(world, 2000);
     let ClusterStatus { shards, workers, .. } = status(world);

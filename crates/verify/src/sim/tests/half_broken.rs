@@ -1,11 +1,11 @@
 //! A zone that half fails, and is then lost.
 
-use super::bad_links::leader;
-use super::long_jobs::guards_against;
+use super::bad_links::{does_all_commit, leader};
+use super::long_jobs::{guards_against, play_to_path};
 use super::*;
-use crate::sim::env::FIRST_WORKER_PORT;
+use crate::sim::env::{FIRST_WORKER_PORT, STORE_HOST};
 use crate::sim::half_broken::{HalfFailure, Kind, cluster};
-use crate::sim::run::settle;
+use crate::sim::run::{note_fault, settle};
 
 const THREE_ZONES: &[u8] = &[0, 1, 2];
 
@@ -15,6 +15,22 @@ fn failure(world: &World, host: Host, far: &[Host], kind: Kind, seconds: u64) ->
     let far = far.iter().filter(|it| !zone.contains(it));
     let paths = far.flat_map(|&far| zone.iter().map(move |&near| (near, far))).collect();
     HalfFailure { zone, kind, paths, flaps_every: None, lasts: Duration::from_secs(seconds) }
+}
+
+/// Restarts the other coordinators until this one leads.
+fn lead_from(world: &mut World, host: Host) -> Result<(), String> {
+    for _ in 0..20 {
+        if leader(world) == host {
+            return await_health(world).map(drop);
+        }
+        let others =
+            world.processes().filter(|it| it.role == Role::Coordinator && it.me.host != host);
+        for pid in Vec::from_iter(others.map(|it| it.me.pid)) {
+            world.kill(pid, true, Duration::from_secs(2));
+        }
+        play(world, 3000);
+    }
+    panic!("node {host} never leads");
 }
 
 #[test]
@@ -63,6 +79,85 @@ fn a_leader_that_loses_one_path_and_then_dies_leaves_enough_witnesses() {
             failure(world, leader(world), &far, Kind::Cut, 4).play(world).map(drop)
         });
     }
+}
+
+/// The leader hears one machine outside its zone, which the other machine of its zone cannot reach.
+#[test]
+fn a_leader_whose_zone_idles_more_machines_than_it_has_gives_way() {
+    guards_against("a leader in the faulty zone stays", |seed| {
+        let world = &mut cluster(seed, (5, THREE_ZONES), Campaign::default())?;
+        lead_from(world, 1)?;
+        let mut failure = failure(world, 1, &[0, 1, 2, 3, 4], Kind::Cut, 25);
+        failure.paths.retain(|&path| path != (1, 3));
+        failure.play(world).map(drop)
+    });
+}
+
+#[test]
+fn a_leader_that_is_cut_off_with_the_largest_zone_takes_no_node_for_lost() {
+    guards_against("a leader with no majority finds nodes gone", |seed| {
+        let world = &mut cluster(seed, (5, &[0, 1, 2, 0, 0]), Campaign::default())?;
+        lead_from(world, 0)?;
+        let mut failure = failure(world, 0, &[1, 2, STORE_HOST], Kind::Cut, 12);
+        let back = Vec::from_iter(failure.paths.iter().map(|&(near, far)| (far, near)));
+        failure.paths.extend(back);
+        failure.play(world).map(drop)
+    });
+}
+
+/// The leader, on node 0, does not hear node 2, and node 1 cannot call the leader's worker.
+fn break_two_paths_to_the_leader(world: &mut World) {
+    note_fault(world, "two paths to the leader's machine break");
+    world.env.network.firewalls.push((1, 0, FIRST_WORKER_PORT));
+    world.env.network.cuts.extend([(0, 2), (2, 0)]);
+}
+
+/// The cluster is idle, so the copies on the leader's machine lack nothing.
+#[test]
+fn a_shard_whose_only_other_copy_is_not_heard_is_loaded_elsewhere() {
+    guards_against("a loaded shard waits for a copy that is not heard", |seed| {
+        let world = &mut cluster(seed, (3, THREE_ZONES), Campaign::default())?;
+        lead_from(world, 0)?;
+        settle(world)?;
+        play(world, 2000);
+        break_two_paths_to_the_leader(world);
+        play(world, 8000);
+        let do_all_serve =
+            status(world).shards.iter().all(|it| it.serves() && it.placement.owner != NodeId(2));
+        do_all_serve.then_some(()).ok_or("a shard is out of service".into())
+    });
+}
+
+/// The copies on the leader's machine lag, and the one whole copy that it hears can reach no other that it hears.
+#[test]
+fn a_leader_that_misses_one_machine_gives_way_if_that_keeps_a_shard_out_of_service() {
+    guards_against("a failover mends any one silence", |seed| {
+        let world = &mut cluster(seed, (3, THREE_ZONES), Campaign::default())?;
+        lead_from(world, 0)?;
+        break_two_paths_to_the_leader(world);
+        play(world, 25_000);
+        does_all_commit(world).then_some(()).ok_or("a shard does not commit".into())
+    });
+}
+
+/// Two machines of different zones come back, and one is slower to get the record.
+#[test]
+fn newcomers_give_no_zone_half_of_the_witnesses() {
+    guards_against("take the newcomers as they are ready", |seed| {
+        let world = &mut cluster(seed, (5, THREE_ZONES), Campaign::default())?;
+        lead_from(world, 2)?;
+        note_fault(world, "machines are switched off");
+        [3, 4].into_iter().for_each(|host| world.power_off(host));
+        play(world, 10_000);
+        world.env.network.lags.extend([(2, 4), (4, 2)].map(|it| (it, Duration::from_millis(90))));
+        [3, 4].into_iter().for_each(|host| world.boot(host));
+        play_to_path(world, "coordinator: changes its witnesses");
+        play(world, 40);
+        [0, 3].into_iter().for_each(|host| world.power_off(host));
+        world.env.network.lags.clear();
+        play(world, 15_000);
+        does_all_commit(world).then_some(()).ok_or("a shard does not commit".into())
+    });
 }
 
 #[test]
