@@ -1292,6 +1292,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | D821 | [A restore of one shard that does not fit closes the whole cluster for good](bug-D821-a-restore-that-does-not-fit.md) |
 | D823 | [In an upgrade, `restart` stops a node whose new binary cannot run](bug-D823-restart-stops-a-node-for-a-binary-that.md) |
 | D825 | [A bad disk under other shards keeps `restore --shards` from opening the cluster](bug-D825-a-full-disk-under-other-shards.md) |
+| D830 | [A leader in the faulty zone keeps the lead, and idles sound machines or stops a shard](bug-D830-a-leader-in-the-faulty-zone-keeps-the-lead.md) |
 | D890 | [One dead shard holds up all of an asyncio or TypeScript service's calls](bug-D890-a-dead-shard-holds-up-asyncio-and-typescript.md) |
 | D901 | [Durable consumers cannot work off a queue on a tight disk](bug-D901-durable-pops-jam-on-a-tight-disk.md) |
 | D903 | [A job that is seconds on its way is never delivered](bug-D903-a-job-that-is-seconds-on-its-way-is-never-delivered.md) |
