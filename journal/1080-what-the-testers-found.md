@@ -27,7 +27,7 @@ Each group of fixes went to a tester who had not written it. About half of these
 | Broken paths, copies and small disks | D940 | E941 |
 
 The new bugs have one thing in common: a fix added a wait or a record, and was tried only where that is small. A large job, a tight disk, a long queue or a distant store broke it.
-The fixes of these finds have met no new tester.
+The fixes of these finds have met no new tester, nor has that of D830, which the simulator found.
 
 ## Changed tests
 
@@ -46,11 +46,12 @@ The same testers read the tests that the fixes changed. They called the rest as 
 | `replies_marked_by_an_earlier_one_are_caught` | A new scene for the same planted bug | Kept |
 
 Nobody else has checked the tests that changed with the fixes of these finds: Go's test of an abandoned write, and those of `access/ledger.rs`.
-Nor four changes that only set a scene, and alter no assertion:
+Nor five changes that only set a scene, and alter no assertion:
 
 - Two of the libraries' scenarios first write to the worker, since a native client's first write there now takes two attempts.
 - The reader of changes that goes through a crash waits for the archive's first cut.
 - The old cluster that is down at a promotion has been written to.
+- The shards that take long to preload are written to for ten seconds, not five. One seed had stopped catching its planted bug, and now each of eight does.
 
 ## What the fixes cost
 

@@ -368,7 +368,7 @@ fn shards_that_take_long_to_preload_leave_a_slow_machine_with_no_rollback() {
         allow_rollbacks(world);
         // A read of under 1 KiB takes no time, so the shards must first outgrow that.
         (0..3).for_each(|_| add_players(world));
-        play(world, 5000);
+        play(world, 10_000);
         world.env.machines.iter_mut().for_each(|it| it.read_time_per_kib = Duration::from_secs(6));
         delay(world, SICK, 140);
         let began = world.env.now;
