@@ -29,6 +29,6 @@ Reading must never depend on writing. The first draft tried the store's conditio
 **What is left.**
 
 - A cluster that runs, and cannot read its archive, serves beside a promoted standby until it can. Only the lease would end that.
-- A cluster that starts on another URL, or none, looks at the last one, which its nodes remember. If that cannot be read, it takes the change for the operator's word, since that is the manual's cure for a deleted archive. A node remembers its archive from its archiver's first answer, which comes before any upload. So an empty cluster that ran for a moment has no such memory.
+- A cluster that starts on another URL, or none, looks at the last one, which its nodes remember. If that cannot be read, it takes the change for the operator's word, since that is the manual's cure for a deleted archive. A node remembers its archive from its archiver's first answer, which comes before any upload. Without that memory it opens (A928).
 
 **Cost.** A start reads the index first, and without it needs an operator. A promotion without `--yes` takes four seconds more.

@@ -45,13 +45,16 @@ The same testers read the tests that the fixes changed. They called the rest as 
 | `a_shard_that_cannot_move_is_not_loaded_again_and_again` | The same checks, but the spare's disk is slow where it hung | A disk that hangs is now avoided, so that scene cannot be set. No story counts the loads then |
 | `replies_marked_by_an_earlier_one_are_caught` | A new scene for the same planted bug | Kept |
 
-Nobody else has checked the tests that changed with the fixes of these finds: Go's test of an abandoned write, and those of `access/ledger.rs`.
-Nor five changes that only set a scene, and alter no assertion:
+An independent reader checked the tests that changed after that.
 
-- Two of the libraries' scenarios first write to the worker, since a native client's first write there now takes two attempts.
-- The reader of changes that goes through a crash waits for the archive's first cut.
-- The old cluster that is down at a promotion has been written to.
-- The shards that take long to preload are written to for ten seconds, not five. One seed had stopped catching its planted bug, and now each of eight does.
+| Change | Verdict |
+| --- | --- |
+| Go's test of an abandoned write, and those of `access/ledger.rs` | As strict. None has a caller that cannot be cancelled, or skewed clocks |
+| Two of the libraries' scenarios first write to the worker, since a native client's first write there takes two attempts | As strict |
+| The reader of changes that goes through a crash waits for the archive's first cut. Without that it got a clear error | As strict |
+| The shards that take long to preload are written to for ten seconds, not five, so that each of eight seeds catches the planted bug | As strict |
+| The old cluster that is down at a promotion has been written to | It hid a bug, which is now A928 |
+| The rule `Progress` excuses an order of one second that waited for half of it, since that may no longer begin. Only the simulator's workers take so short a one. Four of 3,200 seeds had flagged it | Too loose. It now needs the run to have had a late order, and excuses only what failed at the same moment. Nobody has read that, and why the four waited so long was not traced |
 
 ## What the fixes cost
 

@@ -1214,6 +1214,7 @@ out of service, and E breaks another promise. Those that are still open are also
 | A913 | [A Go write that was given up runs late, while other callers take their replies](bug-A913-a-go-write-that-was-given-up-runs-while-others-take-replies.md) |
 | A920 | [`promote` closes a serving cluster unasked when one reply of the store is late](bug-A920-promote-takes-a-late-reply-for-silence.md) |
 | A925 | [An interrupted `promote --archive-is-lost` tears a standby that was whole](bug-A925-an-interrupted-promotion-tears-a-standby.md) |
+| A928 | [A replaced cluster opens on another URL, or on none, if its coordinator's node has no memo of the first](bug-A928-a-replaced-cluster-with-no-memo-opens-on-another-url.md) |
 | A935 | [An import from a replica judges deadlines by the wrong clock](bug-A935-an-import-from-a-replica-judges-deadlines-by-the-wrong-clock.md) |
 | A937 | [Under uvloop a cancelled pop takes a job, and a call whose connection breaks hangs](bug-A937-under-uvloop-a-cancelled-pop-takes-a-job.md) |
 | B382 | [A running coordinator commits what an old disk lacks](bug-B382-a-running-coordinator-commits-what-an-old-disk-lacks.md) |

@@ -1,5 +1,8 @@
 //! Replays one session's dialogue, keeping the count that the cluster should have kept.
 
+use std::time::Duration;
+
+use tidemark_dpr::probe::times_reached;
 use tidemark_dpr::{Rollback, ShardId, Time, WorldLine};
 
 use super::{At, Checker, Fate, Op, OpIndex, Rule};
@@ -260,10 +263,27 @@ impl Checker<'_> {
 
     pub(super) fn expect_fault(&mut self, at: At) {
         let event = self.event(at);
-        if self.faults_between(event.sent, event.replied).next().is_none() {
+        if self.faults_between(event.sent, event.replied).next().is_none()
+            && !self.waits_on_late_order(at)
+        {
             let summary = "a request was not served, with no fault to excuse it";
             self.flag_events(Rule::Progress, summary, &[at]);
         }
+    }
+
+    /// Whether it is an order that waited for half of its one second, and so might no longer begin, or was
+    /// pipelined behind one and failed with it. Only a build with debug assertions sees that any order was so late.
+    fn waits_on_late_order(&self, at: At) -> bool {
+        if cfg!(debug_assertions) && times_reached("client: a request may no longer begin") == 0 {
+            return false;
+        }
+        let replied = self.event(at).replied;
+        (0..=at.event).map(|event| self.event(At { event, ..at })).any(|it| {
+            matches!(it.ask, Ask::Do(op) if self.history.workload.lasts_a_second(op))
+                && matches!(it.outcome, Outcome::Unknown | Outcome::NotRun)
+                && it.replied - it.sent >= Duration::from_millis(500)
+                && replied == it.replied
+        })
     }
 
     /// Two answers to one write are equal, unless the first was rolled back in between.

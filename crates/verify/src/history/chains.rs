@@ -86,6 +86,11 @@ impl Workload {
         }
     }
 
+    /// Whether it is an order whose name does. Only the simulator's workers take one.
+    pub fn lasts_a_second(&self, op: OpId) -> bool {
+        self.extras.has_brief_names && self.naming(op) == Naming::Brief
+    }
+
     /// The chain whose steps this one has.
     pub fn original(&self, chain: OpId) -> OpId {
         let is_repeated = self.naming(chain) == Naming::Repeated;
@@ -96,7 +101,7 @@ impl Workload {
     fn name(&self, chain: OpId) -> Option<(ShardId, u32, u32)> {
         let (number, seconds) = match self.naming(chain) {
             Naming::None => return None,
-            Naming::Brief if self.extras.has_brief_names => (chain.serial, 1),
+            Naming::Brief if self.lasts_a_second(chain) => (chain.serial, 1),
             Naming::Brief => (chain.serial, Name::MIN_SECONDS as u32),
             Naming::Repeated | Naming::Contested => (chain.serial & !1, u32::MAX),
         };
