@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tidemark_dpr::probe::{planted, reached};
 use tidemark_dpr::{NodeId, ShardId, Time};
-use tidemark_proto::{CopyState, CopyStatus, Following, Phase, ShardState, Stage};
+use tidemark_proto::{Following, Phase, Stage};
 
 use super::balance::FOLLOW_TIMEOUT;
 use super::census::Census;
@@ -22,10 +22,6 @@ use crate::leader::health::Exclusion;
 
 /// How long a shard may refuse requests while it waits to be handed over.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A copy that commits do not wait for may trail them for ever. Once it has been this close for this long, the
-/// move goes on, and the copy catches up while the shard leaves.
-const CLOSE_BYTES: u64 = 256 << 10;
-const CLOSE_FOR: Duration = Duration::from_secs(4);
 const MAX_MOVES_TO_A_NODE: usize = 4;
 
 #[derive(Default)]
@@ -35,8 +31,6 @@ pub struct Moves {
     /// When the next owner of each of those was first asked to follow it, and the offset in its log
     /// past which that is not waited for.
     followed_since: BTreeMap<ShardId, (Time, u64)>,
-    /// Since when each next owner's copy has been close behind, without holding all that is committed.
-    close_since: BTreeMap<ShardId, Time>,
     leaving_since: BTreeMap<ShardId, Time>,
 }
 
@@ -48,7 +42,6 @@ impl Moves {
     pub(super) fn forget(&mut self, shard: ShardId) {
         self.planned.remove(&shard);
         self.followed_since.remove(&shard);
-        self.close_since.remove(&shard);
         self.leaving_since.remove(&shard);
     }
 
@@ -175,7 +168,7 @@ impl Moves {
         } else if !placement.copies.contains(&to) {
             cx.update(shard, |placement| placement.copies.push(to));
         } else if let Some(state) =
-            cx.vouched_state(shard, to).filter(|it| self.has_caught_up(now, shard, it, to))
+            cx.vouched_state(shard, to).filter(|it| it.holders.contains(&to))
         {
             let worker = cx.view.layout.worker_on(to, shard);
             // If writes outrun the follower, waiting for it only leaves more to replay afterwards.
@@ -191,18 +184,6 @@ impl Moves {
                 cx.update(shard, |placement| placement.phase = Phase::Leaving { to });
             }
         }
-    }
-
-    fn has_caught_up(&mut self, now: Time, shard: ShardId, state: &ShardState, to: NodeId) -> bool {
-        let is_holder = state.holders.contains(&to);
-        let is_close = |it: &CopyStatus| {
-            it.node == to && it.state == CopyState::Current && it.lag_bytes <= CLOSE_BYTES
-        };
-        if is_holder || !state.copies.iter().any(is_close) {
-            self.close_since.remove(&shard);
-            return is_holder;
-        }
-        now - *self.close_since.entry(shard).or_insert(now) > CLOSE_FOR
     }
 
     /// The shards that their next owners are to follow.
