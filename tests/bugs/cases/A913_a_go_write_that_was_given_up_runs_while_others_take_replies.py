@@ -2,7 +2,7 @@
 
 Promise: the Go README. When a context ends, "the library hangs up on a sent write, so that it starts within a lease or never".
 
-Trigger: 400 goroutines each `Do` a CHAIN, and a connection runs those one at a time. Another's SET is queued behind them, and its
+Trigger: 2,000 goroutines each `Do` a CHAIN, and a connection runs those one at a time. Another's SET is queued behind them, and its
 context ends after 100 ms. A second later, well over a lease, it sets the key anew through the same client, which is confirmed.
 
 --control has the chains' callers give up too.
@@ -31,7 +31,7 @@ func main() {
 	patience, _ := time.ParseDuration(os.Args[1])
 	do(20*time.Second, "SET", "save:ann", "first")
 	var traders sync.WaitGroup
-	for i := 0; i < 400; i++ {
+	for i := 0; i < 2000; i++ {
 		traders.Add(1)
 		go func() {
 			defer traders.Done()
