@@ -54,7 +54,7 @@ An independent reader checked the tests that changed after that.
 | The reader of changes that goes through a crash waits for the archive's first cut. Without that it got a clear error | As strict |
 | The shards that take long to preload are written to for ten seconds, not five, so that each of eight seeds catches the planted bug | As strict |
 | The old cluster that is down at a promotion has been written to | It hid a bug, which is now A928 |
-| The case of A913 needed its write to be given up, which the fix has made rare. It now also takes one that was confirmed, and still fails on the old library | Nobody else has read it |
+| The case of A913 needed its write to be given up, which the fix has made rare. It now also takes one that was confirmed. With five times the chains it fails on the old library on a quiet machine too | Nobody else has read it |
 | The rule `Progress` excuses an order of one second that waited for half of it, since that may no longer begin. Only the simulator's workers take so short a one. Four of 3,200 seeds had flagged it | Too loose. It now needs the run to have had a late order, and excuses only what failed at the same moment. Nobody has read that, and why the four waited so long was not traced |
 
 ## What the fixes cost
